@@ -1,0 +1,1 @@
+"""Local SGD with pull-push consensus, robust sharded aggregation and replicated, ordered commits."""

@@ -1,0 +1,106 @@
+"""One worker's side of the method: its update, the pull-push step and drift correction."""
+
+from __future__ import annotations
+
+import math
+
+import numpy as np
+
+from pullpush.algorithm.codec import encode
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel
+from pullpush.algorithm.settings import AlgorithmSettings
+
+
+@compile_kernel()
+def _add_difference(local: Floats, start: Floats, total: Floats) -> None:
+    for j in range(len(total)):
+        total[j] += local[j] - start[j]
+
+
+@compile_kernel(reassociate=True)
+def _absorb(
+    update: Floats, model: Floats, start: Floats, gains: Floats, decay: float, local: Floats, correction: Floats
+) -> float:
+    """Advances `correction`, replaces `local` by its deviation from the average and returns its squared norm."""
+    squared_norm = 0.0
+    for block in range(len(gains)):
+        first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
+        u, x, s = update[first:last], model[first:last], start[first:last]
+        y, c = local[first:last], correction[first:last]
+        gain, total = gains[block], np.float32(0)
+        for j in range(BLOCK_SIZE):
+            c[j] = decay * c[j] + gain * (u[j] - (y[j] - s[j]))
+            y[j] = (y[j] - x[j]) - u[j]
+            total += y[j] * y[j]
+        squared_norm += float(total)
+    return squared_norm
+
+
+@compile_kernel()
+def _place_start(model: Floats, factor: float, local: Floats, start: Floats) -> None:
+    for j in range(len(model)):
+        local[j] = start[j] = model[j] + factor * local[j]
+
+
+class ConsensusState:
+    """What a worker carries between rounds. One round is:
+
+    1. `begin_round`, which sets `start` and `local`;
+    2. local steps on `local`, each followed by `local += learning_rate * correction`;
+    3. `record_work`, then `encode_update` for every slice;
+    4. `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the next
+       `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
+    """
+
+    def __init__(self, settings: AlgorithmSettings, block_tensors: Indices) -> None:
+        self._settings = settings
+        self._block_tensors = block_tensors
+        size = len(block_tensors) * BLOCK_SIZE
+        self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
+        self._block_gains = np.zeros(len(block_tensors), np.float32)
+        self._squared_deviation: float | None = None
+
+    def begin_round(self, model: Floats, spread: float, progress: float) -> None:
+        """Makes the pull-push step against the committed `model`. `progress` is the completed part of the schedule."""
+        if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
+            self.start[:] = self.local[:] = model
+            self._residual[:] = 0
+        else:
+            push = self._settings.push * spread / (math.sqrt(self._squared_deviation) + 1e-30)
+            _place_start(model, 1 - self._settings.pull + push, self.local, self.start)
+        self._squared_deviation = None
+
+    def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
+        """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
+        gains = np.zeros_like(learning_rate_sums)
+        np.divide(self._settings.drift_gain * step_fraction, learning_rate_sums, gains, where=learning_rate_sums > 1e-20)
+        self._block_gains = gains[self._block_tensors]
+
+    def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:
+        """Returns the payload of `local - start` in `blocks`, with error feedback."""
+        values = get_value_range(blocks)
+        _add_difference(self.local[values], self.start[values], self._residual[values])
+        return encode(self._residual[values], self._settings.upload_bits, output=output)
+
+    def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
+        """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
+        values = get_value_range(blocks)
+        self._squared_deviation = (self._squared_deviation or 0.0) + _absorb(
+            update,
+            previous_model,
+            self.start[values],
+            self._block_gains[blocks],
+            self._settings.drift_decay,
+            self.local[values],
+            self.correction[values],
+        )
+
+    def reset(self) -> None:
+        """Forgets the offset and the drift correction, after local training diverged."""
+        self.correction[:] = 0
+        self._squared_deviation = None
+
+
+def get_value_range(blocks: slice) -> slice:
+    """Converts a range of blocks to the range of their values."""
+    return blocks if blocks.start is None else slice(blocks.start * BLOCK_SIZE, blocks.stop * BLOCK_SIZE)

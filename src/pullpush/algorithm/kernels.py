@@ -1,0 +1,46 @@
+"""Array types and the decorator shared by the Numba kernels."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+BLOCK_SIZE = 256
+"""Values per quantization block. Every tensor is padded to whole blocks, so a block belongs to one tensor."""
+
+Floats = NDArray[np.float32]
+Doubles = NDArray[np.float64]
+Bytes = NDArray[np.uint8]
+Indices = NDArray[np.int64]
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+_ARGUMENT_TYPES = {
+    "Floats": numba.float32[::1],
+    "Bytes": numba.uint8[::1],
+    "Indices": numba.int64[::1],
+    "Doubles": numba.float64[::1],
+    "float": numba.float32,
+    "int": numba.int64,
+    "bool": numba.boolean,
+}
+
+
+def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
+    """Compiles a function at import, for the types in its (postponed) annotations. The kernel releases the GIL.
+
+    Arrays are one-dimensional, contiguous and writable; `float` means float32. Operations are plain IEEE, with no
+    fused multiply-add. `reassociate` lets sums vectorize, so their last bits depend on the CPU: never use it on the
+    path that replays committed rounds.
+    """
+
+    def decorate(function: _Function) -> _Function:
+        if inline:
+            return cast(_Function, numba.njit(inline="always")(function))
+        signature = tuple(_ARGUMENT_TYPES[kind] for name, kind in function.__annotations__.items() if name != "return")
+        fastmath = {"reassoc"} if reassociate else False
+        options: dict[str, Any] = {"nogil": True, "cache": True, "error_model": "numpy", "fastmath": fastmath}
+        return cast(_Function, numba.njit([signature], **options)(function))
+
+    return decorate

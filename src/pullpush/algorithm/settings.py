@@ -1,0 +1,45 @@
+"""The `[algorithm]` table of the cluster file."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+Rule = Literal["spectral", "trimmed_mean", "median", "mean"]
+Bits = Literal[4, 8, 32]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+
+
+class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Hyperparameters of the method; docs/algorithm.md explains each."""
+
+    # Aggregation
+    rule: Rule = "spectral"
+    byzantine_fraction: Annotated[float, Meta(ge=0, le=0.25)] = 0.1
+
+    # Outer step
+    outer_rate: Annotated[float, Meta(gt=0, le=10)] = 1.0
+    outer_momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+
+    # Consensus step
+    pull: Fraction = 0.9
+    push: Fraction = 0.05
+    drift_gain: Fraction = 0.3
+    drift_decay: Fraction = 0.97
+
+    # Encoding
+    upload_bits: Bits = 4
+    download_bits: Bits = 8
+
+    @property
+    def site_sum_bits(self) -> Bits:
+        """Encoding of the sums that cross site links."""
+        return 32 if self.download_bits == 32 else 8
+
+    @property
+    def is_coordinate_wise(self) -> bool:
+        """Whether the rule needs every worker's value of a coordinate in one process."""
+        return self.rule in ("median", "trimmed_mean")
+
+    def get_byzantine_count(self, worker_count: int) -> int:
+        """Returns f, the number of Byzantine workers to tolerate."""
+        return int(self.byzantine_fraction * worker_count + 1e-9)

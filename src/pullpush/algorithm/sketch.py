@@ -1,0 +1,65 @@
+"""Norms and a secret random projection of encoded updates. Both add across slices."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from pullpush.algorithm.codec import decode_block, split_payload
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
+
+SKETCH_SIZE = 1024
+_SIGN_COUNT = 4096
+
+
+@compile_kernel(reassociate=True)
+def _measure(
+    floats: Floats,
+    codes: Bytes,
+    bits: int,
+    signs: Floats,
+    sign_offsets: Indices,
+    bucket_offsets: Indices,
+    block_tensors: Indices,
+    buckets: Floats,
+    squared_norms: Doubles,
+) -> None:
+    values = np.empty(BLOCK_SIZE, np.float32)
+    for block in range(len(block_tensors)):
+        decode_block(floats, codes, bits, block, values)
+        block_signs = signs[sign_offsets[block] : sign_offsets[block] + BLOCK_SIZE]
+        target = buckets[bucket_offsets[block] : bucket_offsets[block] + BLOCK_SIZE]
+        total = np.float32(0)
+        for j in range(BLOCK_SIZE):
+            total += values[j] * values[j]
+            target[j] += block_signs[j] * values[j]
+        squared_norms[block_tensors[block] - block_tensors[0]] += total
+
+
+class Projection:
+    """Multiplies each block by random signs and adds it to the sketch at a random rotation.
+
+    The rotation matters: with a plain fold, values SKETCH_SIZE apart always collide and can cancel.
+    `block_tensors[b]` is the index of the tensor that block b belongs to, in ascending order.
+    """
+
+    def __init__(self, seed: int, block_tensors: Indices) -> None:
+        generator = np.random.default_rng(seed)
+        self._block_tensors = block_tensors
+        self._signs = generator.choice(np.array([-1, 1], np.float32), _SIGN_COUNT + BLOCK_SIZE)
+        self._sign_offsets = generator.integers(_SIGN_COUNT, size=len(block_tensors))
+        self._bucket_offsets = generator.integers(SKETCH_SIZE, size=len(block_tensors))
+
+    def measure(self, payload: Bytes, bits: int, blocks: slice = slice(None)) -> tuple[Floats, Doubles]:
+        """Returns the sketch of the payload of `blocks`, and its squared norm in each tensor that they overlap.
+
+        A non-finite or overflowing value gives a non-finite squared norm.
+        """
+        tensors = self._block_tensors[blocks]
+        buckets = np.zeros(SKETCH_SIZE + BLOCK_SIZE, np.float32)
+        squared_norms = np.zeros(tensors[-1] - tensors[0] + 1)
+        floats, codes = split_payload(payload, len(tensors) * BLOCK_SIZE, bits)
+        offsets = self._sign_offsets[blocks], self._bucket_offsets[blocks]
+        _measure(floats, codes, bits, self._signs, *offsets, tensors, buckets, squared_norms)
+        with np.errstate(all="ignore"):
+            buckets[:BLOCK_SIZE] += buckets[SKETCH_SIZE:]
+        return buckets[:SKETCH_SIZE], squared_norms

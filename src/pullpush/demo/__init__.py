@@ -1,0 +1,1 @@
+"""Synthetic tasks, attacks and stragglers for `pullpush demo` and the benchmarks."""

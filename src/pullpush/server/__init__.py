@@ -1,0 +1,1 @@
+"""The coordinator, aggregator and replica processes."""

@@ -1,0 +1,1 @@
+"""The worker: a round loop on flat arrays, and its PyTorch adapter."""
