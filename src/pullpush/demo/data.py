@@ -1,0 +1,60 @@
+"""Synthetic non-IID data: who holds which classes, and what a sample of a class looks like."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+
+_MODE_COUNT = 16
+
+
+def draw_class_priors(
+    generator: np.random.Generator, sites: Indices, shard_sizes: Indices, class_shares: Doubles, concentration: float
+) -> Doubles:
+    """Returns [worker, class] probabilities: Dirichlet(`concentration`) per worker around Dirichlet(2) per site.
+
+    They are scaled so that the union of the shards has the class frequencies `class_shares`.
+    """
+    class_count = len(class_shares)
+    site_priors = generator.dirichlet(np.full(class_count, 2.0), sites.max() + 1)
+    priors = np.stack([generator.dirichlet(concentration * class_count * site_priors[site]) for site in sites]) + 1e-12
+    for _ in range(200):  # Sinkhorn scaling
+        priors *= class_shares / (shard_sizes @ priors)
+        priors /= priors.sum(axis=1, keepdims=True)
+    return priors
+
+
+@dataclass(frozen=True)
+class Mixture:
+    """Each class is an equal mixture of Gaussian modes. A site sees the samples through its own gain and offset."""
+
+    centers: Floats
+    """[class, mode, *input shape]"""
+    noise: float
+    site_gains: Floats
+    site_offsets: Floats
+
+    def draw_inputs(self, generator: np.random.Generator, labels: Indices, sites: Indices) -> Floats:
+        """Returns one input for each label, as seen at the corresponding site."""
+        inputs = self.centers[labels, generator.integers(_MODE_COUNT, size=len(labels))]
+        inputs += np.float32(self.noise) * generator.standard_normal(inputs.shape, dtype=np.float32)
+        inputs *= self.site_gains[sites]
+        inputs += self.site_offsets[sites]
+        return inputs
+
+
+def create_vector_mixture(class_count: int, site_count: int) -> Mixture:
+    """Returns modes in 32 dimensions that look the same at every site."""
+    centers = np.random.default_rng(7).normal(size=(class_count, _MODE_COUNT, 32)).astype(np.float32)
+    return Mixture(centers, 1.0, np.full((site_count, 1), 1 / 1.4, np.float32), np.zeros((site_count, 1), np.float32))
+
+
+def create_image_mixture(class_count: int, site_count: int) -> Mixture:
+    """Returns smooth 3x8x8 patterns under pixel noise. Each site has its own contrast and brightness per channel."""
+    generator = np.random.default_rng(7)
+    centers = generator.normal(size=(class_count, _MODE_COUNT, 3, 8, 8))
+    for axis in (-1, -2):
+        centers = (2 * centers + np.roll(centers, 1, axis) + np.roll(centers, -1, axis)) / np.sqrt(6)
+    gains, offsets = generator.normal(size=(site_count, 2, 3, 1, 1)).astype(np.float32).swapaxes(0, 1)
+    return Mixture(centers.astype(np.float32), 2.0, 0.4 * np.exp(0.25 * gains), 0.3 * offsets)

@@ -1,0 +1,134 @@
+"""The built-in tasks: a model, an optimizer and synthetic shards with label skew per site and per worker."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+import torch
+from torch import nn
+
+from pullpush.algorithm.kernels import Doubles, Indices
+from pullpush.demo.data import Mixture, create_image_mixture, create_vector_mixture, draw_class_priors
+
+_SAMPLE_COUNT = 512_000
+_HELD_OUT_COUNT = 40_000
+
+
+def _create_mlp(class_count: int) -> nn.Sequential:
+    return nn.Sequential(nn.Linear(32, 128), nn.ReLU(), nn.Linear(128, 64), nn.ReLU(), nn.Linear(64, class_count))
+
+
+def _create_cnn(class_count: int) -> nn.Sequential:
+    return nn.Sequential(
+        nn.Conv2d(3, 16, 4, stride=2, padding=1, bias=False),
+        nn.BatchNorm2d(16),
+        nn.ReLU(),
+        nn.Conv2d(16, 32, 3, stride=2, padding=1, bias=False),
+        nn.BatchNorm2d(32),
+        nn.ReLU(),
+        nn.Flatten(),
+        nn.Linear(128, class_count),
+    )
+
+
+@dataclass(frozen=True)
+class TaskDefinition:
+    """The part of a task that does not depend on the fleet or the seed."""
+
+    create_layers: Callable[[int], nn.Sequential] = _create_mlp
+    create_mixture: Callable[[int, int], Mixture] = create_vector_mixture
+    class_count: int = 20
+    size_sigma: float = 0.0
+    """Standard deviation of the logarithm of the shard sizes."""
+    zipf_exponent: float = 0.0
+    """Class k has a frequency proportional to k ** -zipf_exponent, in the shards and in the held-out set."""
+    learning_rate: float = 0.02
+    weight_decay: float = 1e-4
+
+
+TASKS = {
+    "mlp": TaskDefinition(size_sigma=0.5),
+    "mixture": TaskDefinition(),
+    "cnn": TaskDefinition(_create_cnn, create_image_mixture, class_count=10, size_sigma=0.5),
+    "long-tail": TaskDefinition(size_sigma=1.2, zipf_exponent=1.0),
+}
+
+
+@dataclass(frozen=True)
+class Task:
+    """One draw of a task. Every process that passes the same arguments to `create_task` gets the same data."""
+
+    definition: TaskDefinition
+    seed: int
+    sites: Indices
+    shard_sizes: list[int]
+    class_shares: Doubles
+    class_priors: Doubles
+    """[worker, class]"""
+    mixture: Mixture
+    batch_size: int = 16
+
+    @property
+    def class_count(self) -> int:
+        return self.definition.class_count
+
+    def create_model(self) -> nn.Sequential:
+        """Returns the initial model, which depends only on the seed."""
+        model = self.definition.create_layers(self.class_count)
+        generator = torch.Generator().manual_seed(self.seed)
+        for layer in model:
+            if isinstance(layer, nn.Linear | nn.Conv2d):
+                nn.init.kaiming_normal_(layer.weight, generator=generator)
+                if layer.bias is not None:
+                    nn.init.zeros_(layer.bias)
+        return model
+
+    def create_optimizer(self, model: nn.Module) -> torch.optim.Optimizer:
+        """Returns momentum SGD at the peak learning rate."""
+        rate, decay = self.definition.learning_rate, self.definition.weight_decay
+        return torch.optim.SGD(model.parameters(), lr=rate, momentum=0.9, weight_decay=decay)
+
+    @staticmethod
+    def get_learning_rate_factor(progress: float) -> float:
+        """Returns a short warm-up times a cosine. `progress` is the completed rounds over all rounds."""
+        return min(1.0, 1 / 3 + 100 * progress) * (1 + math.cos(math.pi * progress)) / 2
+
+    def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        """Generates one worker's inputs and labels."""
+        sites = np.full(self.shard_sizes[worker_index], self.sites[worker_index])
+        return self._draw_samples(1 + worker_index, self.class_priors[worker_index], sites)
+
+    @cached_property
+    def held_out_sites(self) -> Indices:
+        """The site of each held-out sample, in proportion to the sites' data."""
+        sites = np.repeat(self.sites, self.shard_sizes)
+        return sites[np.arange(_HELD_OUT_COUNT) * len(sites) // _HELD_OUT_COUNT]
+
+    @cached_property
+    def held_out(self) -> tuple[torch.Tensor, torch.Tensor]:
+        """Fresh inputs and labels, with the class frequencies of the union of the shards."""
+        return self._draw_samples(0, self.class_shares, self.held_out_sites)
+
+    def _draw_samples(self, stream: int, prior: Doubles, sites: Indices) -> tuple[torch.Tensor, torch.Tensor]:
+        generator = np.random.default_rng([self.seed, 1, stream])
+        labels = generator.choice(self.class_count, len(sites), p=prior)
+        return torch.from_numpy(self.mixture.draw_inputs(generator, labels, sites)), torch.from_numpy(labels)
+
+
+def create_task(name: str, *, worker_count: int, site_count: int, seed: int, concentration: float = 0.1) -> Task:
+    """Splits the task `name` over the workers. A lower Dirichlet `concentration` gives more label skew."""
+    if name not in TASKS:
+        raise ValueError(f"unknown task {name!r}; the tasks are {', '.join(TASKS)}")
+    if min(worker_count, site_count, concentration) <= 0 or seed < 0:
+        raise ValueError("worker_count, site_count and concentration must be positive, and seed must not be negative")
+    definition, generator = TASKS[name], np.random.default_rng(seed)
+    sites = np.arange(worker_count) * site_count // worker_count
+    sizes = generator.lognormal(sigma=definition.size_sigma, size=worker_count)
+    shard_sizes = np.maximum(np.rint(_SAMPLE_COUNT * sizes / sizes.sum()), Task.batch_size).astype(np.int64)
+    class_shares = np.arange(1.0, definition.class_count + 1) ** -definition.zipf_exponent
+    class_shares /= class_shares.sum()
+    priors = draw_class_priors(generator, sites, shard_sizes, class_shares, concentration)
+    mixture = definition.create_mixture(definition.class_count, site_count)
+    return Task(definition, seed, sites, shard_sizes.tolist(), class_shares, priors, mixture)
