@@ -1,0 +1,194 @@
+"""The cluster file: one TOML document that describes a run, its servers and its workers."""
+
+import difflib
+import math
+import re
+import tomllib
+from collections import Counter
+from datetime import datetime
+from functools import cached_property
+from os import PathLike
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import tomli_w
+from msgspec import Meta, Struct
+
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.errors import ConfigError
+
+MAX_WORKER_COUNT = 4096
+
+Role = Literal["coordinator", "aggregator", "replica", "etcd"]
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?$")]
+Port = Annotated[int, Meta(ge=1, le=65535)]
+Count = Annotated[int, Meta(ge=1)]
+
+
+class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The `[run]` table. Relative paths start at the cluster file's directory."""
+
+    rounds: Count
+    local_steps: Count = 500
+    min_local_steps: Count | None = None
+    quorum: Count | None = None
+    deadline_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    finish_by: Annotated[datetime, Meta(tz=True)] | None = None
+    snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
+    data_directory: str = "data"
+    credentials_directory: str = "credentials"
+    initial_model: str = "initial.safetensors"
+
+
+class ServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A `[[servers]]` entry: one process. Others connect to `host` and `port`."""
+
+    name: Name
+    role: Role
+    site: Name
+    host: str
+    port: Port
+    peer_port: Port | None = None
+    listen_host: str | None = None
+    listen_port: Port | None = None
+
+
+class WorkerGroup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A `[[workers]]` entry: the workers of one host. Worker indices follow the order of the entries."""
+
+    host: str
+    site: Name
+    count: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 1
+    shard_sizes: tuple[Annotated[float, Meta(gt=0, le=1e15)], ...] | None = None
+
+
+class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The document as written."""
+
+    run: RunSettings
+    algorithm: AlgorithmSettings = AlgorithmSettings()
+    servers: tuple[ServerSpec, ...]
+    workers: tuple[WorkerGroup, ...]
+
+    def save(self, path: Path) -> None:
+        """Writes the document as TOML."""
+        document = msgspec.to_builtins(self, builtin_types=[datetime])
+        document["run"] = {key: value for key, value in document["run"].items() if value is not None}
+        path.write_text(tomli_w.dumps(document), encoding="utf-8")
+
+
+class Config:
+    """A validated cluster file, with its defaults resolved. Raises ConfigError, naming the file and the field."""
+
+    def __init__(self, document: ClusterFile, path: Path) -> None:
+        self.document, self.path = document, path.absolute()
+        self.run, self.algorithm = document.run, document.algorithm
+        self.servers = {server.name: server for server in document.servers}
+        self.worker_count = sum(group.count for group in document.workers)
+        if problem := self._find_problem():
+            raise ConfigError(f"{path}: {problem}")
+
+    @classmethod
+    def load(cls, path: str | PathLike[str]) -> "Config":
+        """Reads and validates a cluster file."""
+        try:
+            document = msgspec.convert(tomllib.loads(Path(path).read_text(encoding="utf-8-sig")), ClusterFile)
+        except OSError as error:
+            raise ConfigError(f"{path}: {error.strerror}") from None
+        except msgspec.ValidationError as error:
+            raise ConfigError(f"{path}: {_explain_validation_error(str(error))}") from None
+        except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+            raise ConfigError(f"{path}: not valid UTF-8 TOML: {error}") from None
+        return cls(document, Path(path))
+
+    @cached_property
+    def worker_sites(self) -> list[str]:
+        """The site of each worker index."""
+        return [group.site for group in self.document.workers for _ in range(group.count)]
+
+    @cached_property
+    def shard_sizes(self) -> list[float]:
+        """The relative weight of each worker index."""
+        return [size for group in self.document.workers for size in group.shard_sizes or [1.0] * group.count]
+
+    @property
+    def byzantine_count(self) -> int:
+        """f, the number of Byzantine workers to tolerate."""
+        return self.algorithm.get_byzantine_count(self.worker_count)
+
+    @cached_property
+    def quorum(self) -> int:
+        """Q. By default it is still reached with the largest site lost and 2f more workers filtered."""
+        if self.run.quorum is not None:
+            return self.run.quorum
+        site_sizes = Counter(self.worker_sites).values()
+        reachable = self.worker_count - 2 * self.byzantine_count - (max(site_sizes) if len(site_sizes) > 2 else 0)
+        return max(min(math.ceil(2 * self.worker_count / 3), reachable), math.ceil(0.4 * self.worker_count))
+
+    @property
+    def min_local_steps(self) -> int:
+        """The fewest steps that make a contribution; by default a tenth of `local_steps`."""
+        return self.run.min_local_steps or math.ceil(self.run.local_steps / 10)
+
+    @property
+    def replica_majority(self) -> int:
+        """The number of replicas that must store a round."""
+        return len(self.get_servers("replica")) // 2 + 1
+
+    @property
+    def is_single_host(self) -> bool:
+        """Whether all servers run on one machine."""
+        return len({server.host for server in self.servers.values()}) == 1
+
+    def get_servers(self, role: Role) -> list[ServerSpec]:
+        """Returns the servers of one role, in file order."""
+        return [server for server in self.servers.values() if server.role == role]
+
+    def resolve_path(self, *parts: str) -> Path:
+        """Returns a path of the cluster file as an absolute one."""
+        return self.path.parent.joinpath(*parts)
+
+    def get_data_directory(self, server_name: str) -> Path:
+        """Returns the directory in which one server keeps its files."""
+        return self.resolve_path(self.run.data_directory, server_name)
+
+    def _find_problem(self) -> str | None:
+        run, servers, groups = self.run, self.document.servers, self.document.workers
+        if not 1 <= self.worker_count <= MAX_WORKER_COUNT:
+            return f"workers: there are {self.worker_count} workers; use 1 to {MAX_WORKER_COUNT}"
+        if self.quorum > self.worker_count:
+            return f"run.quorum = {self.quorum} exceeds the {self.worker_count} workers; lower it or add workers"
+        if self.min_local_steps > run.local_steps:
+            return f"run.min_local_steps = {run.min_local_steps} exceeds run.local_steps = {run.local_steps}; lower it"
+        for index, group in enumerate(groups):
+            if (group.shard_sizes is None) != (groups[0].shard_sizes is None):
+                return f"workers[{index}].shard_sizes: give shard_sizes for every group or for none"
+            if group.shard_sizes is not None and len(group.shard_sizes) != group.count:
+                return f"workers[{index}].shard_sizes has {len(group.shard_sizes)} values, but count = {group.count}"
+        for role in ("coordinator", "aggregator", "replica"):
+            if not self.get_servers(role):
+                return f'servers: add at least one server with role = "{role}"'
+        if not self.is_single_host and not self.get_servers("etcd"):
+            return 'servers: servers on several hosts need etcd; add three servers with role = "etcd"'
+        for index, server in enumerate(servers):
+            if server.host in ("", "0.0.0.0", "::"):
+                return f'servers[{index}].host = "{server.host}" is not connectable; put a wildcard in listen_host'
+            if (server.role == "etcd") != (server.peer_port is not None):
+                return f'servers[{index}].peer_port: set it if, and only if, role = "etcd"'
+        addresses = [f"{each.host}:{port}" for each in servers for port in (each.port, each.peer_port) if port]
+        for field, values in (("name", [server.name for server in servers]), ("host and port", addresses)):
+            value, count = Counter(values).most_common(1)[0]
+            if count > 1:
+                return f'servers: {count} servers have the {field} "{value}"; each needs its own'
+        return None
+
+
+def _explain_validation_error(message: str) -> str:
+    message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
+    if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
+        tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
+        fields = tables.get(unknown[2], ClusterFile).__struct_fields__
+        matches = difflib.get_close_matches(unknown[1], fields, n=1)
+        return f"{message}; " + (f"did you mean `{matches[0]}`?" if matches else f"the fields are {', '.join(fields)}")
+    return message

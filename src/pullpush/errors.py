@@ -1,0 +1,30 @@
+"""The exceptions that pullpush raises. Each message names the cause."""
+
+
+class PullPushError(Exception):
+    """Base class."""
+
+
+class ConfigError(PullPushError):
+    """The cluster file, the credentials or the model cannot be used as given."""
+
+
+class UnavailableError(PullPushError):
+    """A server, or a majority of them, did not answer. Trying again may succeed."""
+
+
+class IntegrityError(PullPushError):
+    """Stored or received data does not match its hash or its parent."""
+
+
+class RunFailedError(PullPushError):
+    """The run cannot continue, for example because training diverged. Committed rounds are intact."""
+
+
+class RefusedError(PullPushError):
+    """A server declined a request. `reason` is a short code; docs/guarantees.md lists them."""
+
+    def __init__(self, reason: str, detail: str) -> None:
+        super().__init__(f"{reason}: {detail}")
+        self.reason = reason
+        self.detail = detail

@@ -1,0 +1,132 @@
+"""asyncio patterns that servers, workers and the client share."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import logging
+import threading
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeVar
+
+import uvloop
+
+from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
+
+RETRY_SECONDS = 0.1
+TRANSIENT_ERRORS = (UnavailableError, RefusedError, IntegrityError)
+
+_Result = TypeVar("_Result")
+_Option = TypeVar("_Option")
+_logger = logging.getLogger(__name__)
+_background_tasks: set[asyncio.Task[Any]] = set()
+
+
+class Signal:
+    """Wakes every waiting task when some shared state changes."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        """Wakes the current waiters."""
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self, timeout_seconds: float | None = None) -> None:
+        """Returns at the next change, or after the timeout."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._event.wait()
+
+    async def wait_until(self, predicate: Callable[[], object], timeout_seconds: float | None = None) -> bool:
+        """Returns whether `predicate` became true before the timeout."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not predicate():
+                    await self._event.wait()
+        return bool(predicate())
+
+
+def start_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+    """Starts a task that nobody has to await. Only an unexpected exception is logged."""
+
+    def finish(task: asyncio.Task[_Result]) -> None:
+        _background_tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) and not isinstance(error, PullPushError):
+            _logger.error("a background task failed", exc_info=error)
+
+    task = asyncio.create_task(coroutine)
+    _background_tasks.add(task)
+    task.add_done_callback(finish)
+    return task
+
+
+async def gather_all(coroutines: Iterable[Coroutine[Any, Any, _Result]]) -> list[_Result]:
+    """Returns all results. The first exception is raised as it is, and cancels the others."""
+    tasks = [start_task(coroutine) for coroutine in coroutines]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def race(*coroutines: Coroutine[Any, Any, _Result]) -> _Result:
+    """Returns or raises what the first coroutine to finish does, after the others have been cancelled."""
+    tasks = [start_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task in done).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def try_each(options: Iterable[_Option], attempt: Callable[[_Option], Awaitable[_Result]]) -> _Result:
+    """Returns the first attempt that succeeds. Raises UnavailableError with every cause if none does."""
+    causes = []
+    for option in options:
+        try:
+            return await attempt(option)
+        except TRANSIENT_ERRORS as error:
+            causes.append(str(error))
+    raise UnavailableError("; ".join(causes) or "there is no server to ask")
+
+
+class LoopThread:
+    """An event loop on a daemon thread, for the blocking interfaces."""
+
+    def __init__(self) -> None:
+        self.loop = uvloop.new_event_loop()
+        self._thread = threading.Thread(target=self.loop.run_forever, name="pullpush", daemon=True)
+        self._thread.start()
+
+    def submit(self, coroutine: Coroutine[Any, Any, _Result]) -> concurrent.futures.Future[_Result]:
+        """Starts a coroutine on the loop."""
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop)
+
+    def run(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+        """Runs a coroutine on the loop and returns its result. An interrupt cancels it."""
+        future = self.submit(coroutine)
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+    def close(self, cleanup: Callable[[], Awaitable[None]] | None = None) -> None:
+        """Cancels all tasks, runs `cleanup` and stops the thread. Later calls do nothing."""
+
+        async def cancel_tasks() -> None:
+            tasks = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            if cleanup:
+                await cleanup()
+
+        if self._thread.is_alive():
+            self.run(cancel_tasks())
+            self.loop.call_soon_threadsafe(self.loop.stop)
+            self._thread.join()
+            self.loop.close()

@@ -1,0 +1,71 @@
+"""Atomic, durable and checksummed files."""
+
+import os
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.errors import IntegrityError
+
+TEMPORARY_SUFFIX = ".tmp"
+_DIGEST_SIZE = 32
+
+
+def sync_directory(directory: Path) -> None:
+    """Makes the directory's entries survive a power loss."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Creates a directory and its parents so that they survive a power loss."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def write_durably(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+    """Replaces `path` with the concatenated pieces. After a power loss it has the old or the new content."""
+    temporary = path.with_name(f"{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
+    try:
+        with temporary.open("wb") as file:
+            file.writelines(memoryview(piece) for piece in pieces)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary.replace(path)
+    finally:
+        temporary.unlink(missing_ok=True)
+    sync_directory(path.parent)
+
+
+def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+    """Writes the pieces durably, followed by their BLAKE3 digest."""
+    digest = blake3()
+    for piece in pieces:
+        digest.update(memoryview(piece))
+    write_durably(path, [*pieces, digest.digest()])
+
+
+def read_range(path: Path, offset: int = 0, size: int = -1) -> Bytes:
+    """Returns up to `size` bytes. Raises IntegrityError if the file is missing or unreadable."""
+    try:
+        return np.fromfile(path, np.uint8, count=size, offset=offset)
+    except (OSError, ValueError) as error:
+        raise IntegrityError(f"{path} cannot be read: {error}") from None
+
+
+def read_checked(path: Path) -> Bytes:
+    """Returns what `write_checked` wrote. Raises IntegrityError if the file is missing or damaged."""
+    content = read_range(path)
+    payload = content[:-_DIGEST_SIZE]
+    if blake3(payload.data).digest() != content[-_DIGEST_SIZE:].tobytes():
+        raise IntegrityError(f"{path} does not match its checksum")
+    return payload

@@ -1,0 +1,131 @@
+"""Where each tensor of a model lives in the flat arrays, and how the arrays are cut into slices."""
+
+import math
+from collections.abc import Iterable, Mapping
+from functools import cached_property
+from typing import Any, Literal
+
+import ml_dtypes
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Indices
+from pullpush.errors import ConfigError
+
+MAX_PARAMETER_COUNT = 2**32
+MAX_TENSOR_COUNT = 20_000
+MAX_BUFFER_BYTES = 64 * 2**20
+
+Array = NDArray[Any]
+Kind = Literal["parameter", "buffer", "constant"]
+_FLOAT_DTYPES = {
+    name: np.dtype(getattr(ml_dtypes, name, name)) for name in ("bfloat16", "float16", "float32", "float64")
+}
+DTYPES = _FLOAT_DTYPES | {name: np.dtype(name) for name in ("bool", "uint8", "int8", "int16", "int32", "int64")}
+
+
+class TensorSpec(Struct, frozen=True, omit_defaults=True):
+    """One entry of a state dict.
+
+    A `parameter` gets the whole algorithm, in float32. A `buffer` gets a coordinate-wise median in its own dtype. A
+    `constant` (a frozen parameter) keeps its value of round 0. A tied entry names the earlier one that it shares.
+    """
+
+    name: str
+    dtype: str
+    shape: tuple[int, ...]
+    kind: Kind = "parameter"
+    tied_to: str | None = None
+
+    @property
+    def size(self) -> int:
+        """The number of elements."""
+        return math.prod(self.shape)
+
+    def __str__(self) -> str:
+        tie = f" tied to {self.tied_to!r}" if self.tied_to else ""
+        return f"{self.kind} {self.name!r} ({self.dtype} {list(self.shape)}{tie})"
+
+
+def describe_arrays(arrays: Mapping[str, Array]) -> tuple[TensorSpec, ...]:
+    """Returns specs in which floating-point arrays are parameters and all others are buffers."""
+    return tuple(
+        TensorSpec(name, array.dtype.name, array.shape, "parameter" if is_floating(array) else "buffer")
+        for name, array in arrays.items()
+    )
+
+
+def is_floating(array: Array) -> bool:
+    """Returns whether `array` has one of the supported floating-point dtypes."""
+    return array.dtype.name in _FLOAT_DTYPES
+
+
+class Layout:
+    """Parameters are concatenated as float32, each padded to whole blocks; buffers and constants as aligned bytes."""
+
+    def __init__(self, specs: Iterable[TensorSpec]) -> None:
+        self.specs = tuple(specs)
+        self._offsets: dict[str, int] = {}
+        ends = {"parameter": 0, "buffer": 0, "constant": 0}
+        for spec in self.specs:
+            if spec.dtype not in (_FLOAT_DTYPES if spec.kind == "parameter" else DTYPES):
+                raise ConfigError(f"{spec} has an unsupported dtype")
+            if spec.tied_to is not None:
+                self._offsets[spec.name] = self._offsets[spec.tied_to]
+                continue
+            self._offsets[spec.name] = ends[spec.kind]
+            size, alignment = (spec.size, BLOCK_SIZE) if spec.kind == "parameter" else (_get_byte_count(spec), 8)
+            ends[spec.kind] += math.ceil(size / alignment) * alignment
+        self.value_count, self.buffer_size, self.constant_size = ends.values()
+        for label, count, minimum, limit in (
+            ("trainable parameters", self.value_count, 1, MAX_PARAMETER_COUNT),
+            ("tensors", len(self.specs), 1, MAX_TENSOR_COUNT),
+            ("bytes of buffers", self.buffer_size, 0, MAX_BUFFER_BYTES),
+        ):
+            if not minimum <= count <= limit:
+                raise ConfigError(f"the model has {count:,} {label}; the supported range is {minimum} to {limit:,}")
+
+    def get_specs(self, kind: Kind) -> list[TensorSpec]:
+        """Returns the tensors of one kind that own their storage, in layout order."""
+        return [spec for spec in self.specs if spec.kind == kind and spec.tied_to is None]
+
+    @cached_property
+    def block_tensors(self) -> Indices:
+        """For each block, the index of its tensor in `get_specs("parameter")`."""
+        counts = [math.ceil(spec.size / BLOCK_SIZE) for spec in self.get_specs("parameter")]
+        return np.repeat(np.arange(len(counts), dtype=np.int64), counts)
+
+    def get_view(self, spec: TensorSpec, storage: Array) -> Array:
+        """Returns a tensor as a view of the flat array of its kind. A parameter's view is always float32."""
+        offset = self._offsets[spec.name]
+        if spec.kind == "parameter":
+            return storage[offset : offset + spec.size].reshape(spec.shape)
+        return storage[offset : offset + _get_byte_count(spec)].view(DTYPES[spec.dtype]).reshape(spec.shape)
+
+    def get_views(self, parameters: Array, buffers: Bytes, constants: Bytes) -> dict[str, Array]:
+        """Returns every tensor by name, as a view of the three flat arrays."""
+        storage = {"parameter": parameters, "buffer": buffers, "constant": constants}
+        return {spec.name: self.get_view(spec, storage[spec.kind]) for spec in self.specs}
+
+    def find_non_finite_buffer(self, buffers: Bytes) -> str | None:
+        """Returns the name of the first buffer that holds NaN or infinity."""
+        specs = self.get_specs("buffer")
+        return next((spec.name for spec in specs if not np.isfinite(self.get_view(spec, buffers)).all()), None)
+
+    def split_blocks(self, slice_count: int) -> list[slice]:
+        """Returns the block range of each slice."""
+        bounds = [len(self.block_tensors) * index // slice_count for index in range(slice_count + 1)]
+        return [slice(bounds[index], bounds[index + 1]) for index in range(slice_count)]
+
+    def check_specs(self, specs: Iterable[TensorSpec]) -> None:
+        """Raises ConfigError, naming the first difference, unless `specs` describes this layout's tensors."""
+        expected, actual = {spec.name: spec for spec in self.specs}, {spec.name: spec for spec in specs}
+        for name in expected | actual:
+            if expected.get(name) != actual.get(name):
+                ours, theirs = (each.get(name, f"no tensor {name!r}") for each in (actual, expected))
+                raise ConfigError(f"this model differs from the run's: it has {ours} where the run has {theirs}")
+
+
+def _get_byte_count(spec: TensorSpec) -> int:
+    return spec.size * DTYPES[spec.dtype].itemsize

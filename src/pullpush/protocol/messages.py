@@ -1,0 +1,175 @@
+"""Messages between processes, encoded as MessagePack."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from pullpush.protocol.records import Commit, Manifest, Record
+
+PROTOCOL_VERSION = 1
+
+Seconds = Annotated[float, Meta(ge=0, le=1e7)]
+Token = Annotated[str, Meta(max_length=64)]
+
+
+class Placement(Struct, frozen=True):
+    """Which aggregator handles which slice. Both lists are indexed by slice."""
+
+    sites: dict[str, list[str]] = {}
+    """The aggregator that each site's workers and replicas use."""
+    owners: list[str] = []
+    """The aggregator that combines the sites."""
+    incarnations: dict[str, str] = {}
+    """Changes when an aggregator restarts, so that workers send their slices again."""
+    first_gathered_slice: int = 0
+    """Slices from this index on have a coordinate-wise rule, so all workers upload them to the owner."""
+
+    def get_upload_target(self, site: str, slice_index: int) -> str:
+        """Returns the aggregator to which the workers of `site` upload a slice."""
+        return (self.owners if slice_index >= self.first_gathered_slice else self.sites[site])[slice_index]
+
+
+class Announcement(Struct, frozen=True, kw_only=True):
+    """Leader to workers and aggregators: round `head.round + 1` is open, unless the head is final."""
+
+    epoch: int
+    head: Commit
+    head_workers: bytes
+    """Bit i (little-endian) is set if worker i was in the head's sealed set."""
+    placement: Placement
+    remaining_seconds: float | None = None
+    """Time until contributions are due; None while there is no deadline."""
+    attempt: str | None = None
+    """Set once the round is sealed, so that workers can prefetch the aggregate."""
+    revoked: frozenset[int] = frozenset()
+    failure: str | None = None
+
+
+class JoinReply(Struct, frozen=True):
+    """Leader to a worker that needs the whole state: the commits from the newest snapshot to the head."""
+
+    manifest: Manifest
+    commits: list[Commit]
+
+
+class ContributionHeader(Struct, frozen=True, kw_only=True):
+    """Worker to aggregator, identical in every slice of one contribution."""
+
+    run_id: Token
+    round: int
+    parent_hash: Token
+    nonce: Token
+    steps: int
+    train_seconds: Seconds
+    projected_seconds: Seconds
+    """How long this worker would need, from announcement to delivery, for all H steps."""
+
+
+class WorkerReport(Struct, frozen=True):
+    """Worker to leader, for timings and divergence. It may be a lie, so it never affects a model."""
+
+    kind: Literal["verified", "diverged"]
+    round: int
+    waited_seconds: Seconds | None = None
+    """From the worker's last step in `round` until now."""
+    discarded_seconds: Seconds = 0.0
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    """Aggregator to leader: it holds one valid slice. `token` names these very bytes."""
+
+    worker: int
+    slice_index: int
+    token: int
+    header: ContributionHeader
+    sketch: bytes
+    squared_norms: bytes
+
+
+class Refusal(Struct, frozen=True, array_like=True):
+    """Aggregator to leader: it refused a slice."""
+
+    worker: int
+    slice_index: int
+    round: int
+    reason: str
+
+
+class AggregatorReport(Struct, frozen=True):
+    """Aggregator to leader. An empty one is a heartbeat."""
+
+    incarnation: str
+    receipts: list[Receipt] = []
+    refusals: list[Refusal] = []
+
+
+class AggregatorOrder(Struct, frozen=True):
+    """Leader to aggregator. The first one on a connection has the manifest."""
+
+    announcement: Announcement
+    manifest: Manifest | None = None
+    discarded_tokens: list[int] = []
+
+
+class ReducePlan(Struct, frozen=True, kw_only=True):
+    """Leader to aggregator: its part in one slice of one attempt."""
+
+    round: int
+    attempt: str
+    slice_index: int
+    owner: str
+    sources: list[str]
+    """The aggregators that hold contributions, in summation order."""
+    tokens: list[int]
+    """The held contributions to use, in summation order."""
+    weights: bytes
+    """float32 [token, tensor of the slice]; empty for a gathered slice."""
+    replica_count: int
+    """Replicas that will fetch the aggregate from this aggregator. They go ahead of the workers."""
+
+
+class PrepareRequest(Struct, frozen=True, kw_only=True):
+    """Leader to replica: fetch an attempt's aggregate, derive the model and fsync what reproduces it."""
+
+    parent: Record
+    attempt: str
+    aggregators: list[str]
+    outer_rate: float
+    outer_momentum: float
+    filter_history: bytes
+
+
+class PrepareReply(Struct, frozen=True):
+    """Replica to leader. A majority must give the same reply."""
+
+    model_hash: str
+    aggregate_hashes: tuple[str, ...] = ()
+
+
+class ReplicaStatus(Struct, frozen=True):
+    """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
+
+    head: Record | None
+    is_ready: bool
+    problem: str | None
+    free_bytes: int
+
+
+class RunStatus(Struct, frozen=True, kw_only=True):
+    """The leader's view of the run."""
+
+    leader: str
+    state: Literal["starting", "collecting", "paused", "committing", "finished", "failed"]
+    reason: str
+    """What the run is waiting for, or why it failed."""
+    head: Commit | None
+    rounds: int
+    quorum: int
+    worker_count: int
+    contribution_count: int
+    connected_workers: dict[str, int]
+    """By site."""
+    unreachable_servers: list[str]
+    revoked: list[int]
+    remaining_seconds: float | None
+    """Estimated time to the final commit."""

@@ -1,0 +1,55 @@
+"""Models as safetensors files. The tensor specs are in the metadata, so an export can start another run."""
+
+import json
+from collections.abc import Iterable, Mapping
+from os import PathLike
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import safetensors
+import safetensors.numpy
+
+from pullpush.errors import ConfigError
+from pullpush.protocol.files import write_durably
+from pullpush.protocol.layout import DTYPES, Array, Layout, TensorSpec, describe_arrays
+
+_SPECS_KEY = "pullpush.tensors"
+_CODES = ("BF16", "F16", "F32", "F64", "BOOL", "U8", "I8", "I16", "I32", "I64")
+_DTYPE_BY_CODE = dict(zip(_CODES, DTYPES.values(), strict=True))
+
+
+def save_model(
+    path: str | PathLike[str],
+    tensors: Mapping[str, Array],
+    specs: Iterable[TensorSpec] | None = None,
+    metadata: Mapping[str, str] | None = None,
+) -> None:
+    """Writes a model atomically. Without `specs`, floating-point arrays are parameters and the others buffers."""
+    layout = Layout(specs or describe_arrays(tensors))
+    header = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
+    arrays = {name: np.asarray(array, order="C") for name, array in tensors.items()}
+    write_durably(Path(path), [safetensors.numpy.save(arrays, header)])
+
+
+def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
+    """Returns the tensors of a safetensors file, and their specs if pullpush wrote it. Refuses NaN and infinity."""
+    try:
+        content = Path(path).read_bytes()
+        entries = safetensors.deserialize(content)
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except safetensors.SafetensorError as error:
+        raise ConfigError(f"{path}: not a safetensors file: {error}") from None
+    tensors = {}
+    for name, entry in entries:
+        if entry["dtype"] not in _DTYPE_BY_CODE:
+            raise ConfigError(f"{path}: tensor {name!r} has the unsupported dtype {entry['dtype']}")
+        tensors[name] = np.frombuffer(entry["data"], _DTYPE_BY_CODE[entry["dtype"]]).reshape(entry["shape"])
+        if not np.isfinite(tensors[name]).all():
+            raise ConfigError(
+                f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
+            )
+    metadata = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")]).get("__metadata__", {})
+    specs = metadata.get(_SPECS_KEY)
+    return tensors, msgspec.json.decode(specs, type=tuple[TensorSpec, ...]) if specs else None

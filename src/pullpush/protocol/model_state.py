@@ -1,0 +1,147 @@
+"""The committed state of one round, and the bit-exact step from a round to the next."""
+
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+from blake3 import blake3
+
+from pullpush.algorithm.codec import decode, get_encoded_size
+from pullpush.algorithm.consensus import get_value_range
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
+from pullpush.algorithm.outer import apply_outer_step
+from pullpush.errors import IntegrityError
+from pullpush.protocol.layout import DTYPES, Array, Layout
+from pullpush.protocol.records import Commit, Manifest
+
+
+def compute_model_hash(tensors: Mapping[str, Array]) -> str:
+    """BLAKE3 over the tensors in name order: the line `name dtype [shape]`, then the little-endian bytes."""
+    digest = blake3()
+    for name, array in sorted(tensors.items()):
+        digest.update(f"{name} {array.dtype.name} {list(array.shape)}\n".encode())
+        digest.update(array.reshape(-1).view(np.uint8).data)
+    return digest.hexdigest()
+
+
+def compute_hash(payload: Bytes | bytes) -> str:
+    """Returns the BLAKE3 hash of a payload."""
+    return blake3(memoryview(payload)).hexdigest()
+
+
+class Slicing:
+    """The slices of a run and their sizes."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.layout = Layout(manifest.tensors)
+        self.block_ranges = self.layout.split_blocks(manifest.slice_count)
+        self.buffer_index = manifest.slice_count
+        self.constant_index = manifest.slice_count + 1
+        self.indices = range(manifest.slice_count + bool(self.layout.buffer_size))
+
+    def get_value_count(self, index: int) -> int:
+        """Returns the number of values in a slice of the parameters."""
+        return (self.block_ranges[index].stop - self.block_ranges[index].start) * BLOCK_SIZE
+
+    def get_payload_size(self, index: int, bits: int) -> int:
+        """Returns the encoded size of a slice in bytes. Buffers are always sent as they are."""
+        is_buffer = index == self.buffer_index
+        return self.layout.buffer_size if is_buffer else get_encoded_size(self.get_value_count(index), bits)
+
+    def get_aggregate_size(self, index: int) -> int:
+        """Returns the size of a slice of a round's aggregate in bytes."""
+        return self.get_payload_size(index, self.manifest.download_bits)
+
+    def get_tensor_range(self, index: int) -> slice:
+        """Returns the parameter tensors that a slice overlaps."""
+        tensors = self.layout.block_tensors[self.block_ranges[index]]
+        return slice(int(tensors[0]), int(tensors[-1]) + 1)
+
+    def get_snapshot_round(self, round_number: int) -> int:
+        """Returns the newest round with a snapshot that is not after `round_number`."""
+        return round_number - round_number % self.manifest.snapshot_interval
+
+    def list_snapshot_parts(self, snapshot_round: int) -> list[tuple[int, int]]:
+        """Returns the (round, index) of each part of a snapshot. Constants are stored once, in round 0."""
+        constants = [(0, self.constant_index)] if self.layout.constant_size else []
+        return [(snapshot_round, index) for index in self.indices] + constants
+
+
+class ModelState:
+    """float32 parameters, the outer velocity, buffers and constants."""
+
+    def __init__(self, slicing: Slicing) -> None:
+        self.slicing, layout = slicing, slicing.layout
+        self.parameters = np.zeros(layout.value_count, np.float32)
+        self.velocity = np.zeros(layout.value_count, np.float32)
+        self.buffers = np.zeros(layout.buffer_size, np.uint8)
+        self.constants = np.zeros(layout.constant_size, np.uint8)
+        self.views = layout.get_views(self.parameters, self.buffers, self.constants)
+        self._update = np.empty(max(map(slicing.get_value_count, range(slicing.buffer_index))), np.float32)
+
+    def load_tensors(self, tensors: Mapping[str, Array]) -> None:
+        """Sets the state to that of round 0 of a run that starts from `tensors`."""
+        for name, view in self.views.items():
+            view[...] = tensors[name]
+        self.velocity[:] = 0
+
+    def get_tensors(self) -> dict[str, Array]:
+        """Returns the model in its declared dtypes. Tensors that need no conversion are views."""
+        with np.errstate(over="ignore"):
+            specs = self.slicing.layout.specs
+            return {spec.name: self.views[spec.name].astype(DTYPES[spec.dtype], copy=False) for spec in specs}
+
+    def check_hash(self, commit: Commit) -> None:
+        """Raises IntegrityError unless this is the model of `commit`."""
+        if (actual := compute_model_hash(self.get_tensors())) != commit.model_hash:
+            raise IntegrityError(f"the model of round {commit.round} has hash {actual}, expected {commit.model_hash}")
+
+    def apply_slice(
+        self,
+        index: int,
+        payload: Bytes,
+        rate: float,
+        momentum: float,
+        *,
+        parent: "ModelState | None" = None,
+        observe: Callable[[Floats, Floats, slice], None] | None = None,
+    ) -> None:
+        """Makes the outer step on one slice, from `parent` or in place.
+
+        `observe` gets the decoded aggregate, the parent's values and their block range.
+        """
+        if index == self.slicing.buffer_index:
+            self.buffers[:] = payload
+            return
+        parent, blocks = parent or self, self.slicing.block_ranges[index]
+        values = get_value_range(blocks)
+        update = decode(payload, self.slicing.manifest.download_bits, self._update[: values.stop - values.start])
+        if observe:
+            observe(update, parent.parameters[values], blocks)
+        inputs = parent.parameters[values], parent.velocity[values]
+        apply_outer_step(update, rate, momentum, *inputs, self.parameters[values], self.velocity[values])
+
+    def apply_aggregate(
+        self, payloads: Sequence[Bytes], rate: float, momentum: float, parent: "ModelState | None" = None
+    ) -> None:
+        """Makes the outer step on every slice."""
+        for index in self.slicing.indices:
+            self.apply_slice(index, payloads[index], rate, momentum, parent=parent)
+
+    def get_snapshot_part(self, snapshot_round: int, index: int) -> list[Bytes]:
+        """Returns the views that, concatenated, are one part of a snapshot. Round 0 leaves out its zero velocity."""
+        if index >= self.slicing.buffer_index:
+            return [self.buffers if index == self.slicing.buffer_index else self.constants]
+        values = get_value_range(self.slicing.block_ranges[index])
+        arrays = (self.parameters, self.velocity) if snapshot_round else (self.parameters,)
+        return [array[values].view(np.uint8) for array in arrays]
+
+    def load_snapshot_part(self, snapshot_round: int, index: int, payload: Bytes) -> None:
+        """Overwrites one part of the state."""
+        views = self.get_snapshot_part(snapshot_round, index)
+        if len(payload) != sum(map(len, views)):
+            raise IntegrityError(f"part {index} of snapshot {snapshot_round} has the wrong size, {len(payload)} bytes")
+        for view, piece in zip(views, np.split(payload, len(views)), strict=True):
+            view[:] = piece
+        if snapshot_round == 0 and index < self.slicing.buffer_index:
+            self.velocity[get_value_range(self.slicing.block_ranges[index])] = 0

@@ -1,0 +1,109 @@
+"""What is stored about a run and about each round. Records are JSON; fields may be added but never changed."""
+
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.protocol.layout import TensorSpec
+
+FORMAT_VERSION = 1
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """What round 0 fixes for the whole run."""
+
+    format_version: int
+    run_id: str
+    tensors: tuple[TensorSpec, ...]
+    slice_count: int
+    """Slices of the parameters. If the model has buffers, they form one more, with this index."""
+    download_bits: int
+    snapshot_interval: int
+    settings: dict[str, Any]
+
+    def check_config(self, config: Config) -> None:
+        """Raises ConfigError if the cluster file changes a setting that the run has fixed."""
+        for field, value in get_fixed_settings(config).items():
+            if self.settings.get(field, value) != value:
+                raise ConfigError(
+                    f"{config.path}: {field} = {value!r}, but the run started with {self.settings[field]!r}; "
+                    "restore that value, or start a new run in another directory"
+                )
+
+
+def get_fixed_settings(config: Config) -> dict[str, Any]:
+    """Returns the settings that must not change during a run, by field name."""
+    algorithm = {f"algorithm.{name}": value for name, value in msgspec.structs.asdict(config.algorithm).items()}
+    return {"run.rounds": config.run.rounds, "run.local_steps": config.run.local_steps} | algorithm
+
+
+class Commit(Struct, frozen=True, kw_only=True):
+    """The part of a record that workers may see: all that is needed to derive the round's model from its parent."""
+
+    round: int
+    attempt: str
+    parent_hash: str
+    """The `model_hash` of the previous round; empty in round 0."""
+    model_hash: str
+    aggregate_hashes: tuple[str, ...] = ()
+    outer_rate: float = 0.0
+    outer_momentum: float = 0.0
+    spread: float = 0.0
+    schedule_round: int = 0
+    """Completed rounds of the schedule. It exceeds `round` only when the run skips ahead to meet `finish_by`."""
+    is_final: bool = False
+
+
+class SealedContribution(Struct, frozen=True, array_like=True):
+    """One member of a round's sealed set. `steps` and `train_seconds` are the worker's own claims."""
+
+    worker: int
+    steps: int
+    train_seconds: float
+    trust: float
+    """The part of its nominal weight that the rule left it, from 0 (filtered) to 1."""
+
+
+class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A committed round."""
+
+    commit: Commit
+    config_hash: str
+    committed_at: float
+    """Unix time on the coordinator's clock, for reports only."""
+    quorum: int = 0
+    contributors: tuple[int, ...] = ()
+    """The workers with non-zero weight: at least `quorum` of them."""
+    sealed: tuple[SealedContribution, ...] = ()
+    refusals: dict[int, str] = {}
+    """The last reason for each worker that was refused and is not in `sealed`."""
+    next_deadline_seconds: float | None = None
+    manifest: Manifest | None = None
+    """Present in round 0."""
+
+    @property
+    def round(self) -> int:
+        """The round number."""
+        return self.commit.round
+
+
+class RoundTimings(Struct, frozen=True, kw_only=True):
+    """Where a round's time went. Stored without fsync after the commit, so a crash can leave a round without it."""
+
+    round: int
+    worker_count: int
+    collect_seconds: float
+    """From the previous commit to the seal."""
+    weigh_seconds: float
+    reduce_seconds: float
+    """Summing, exchanging between sites and storing on a majority of replicas."""
+    commit_seconds: float
+    sync_seconds: float | None
+    """From the last contributor's last step until 95% of the live workers had verified the commit."""
+    discarded_seconds: float
+    """Training time of the workers whose work did not reach the commit."""
+    site_bytes: dict[str, int]
+    """Payload bytes that left each site."""
