@@ -1,0 +1,144 @@
+"""Statistics of a run, computed from its records and timings."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+
+from pullpush.client import Client
+from pullpush.protocol.records import Record, RoundTimings
+
+LEFT_OUT_WINDOW = 20
+_MIN_LEFT_OUT_WINDOW = 5
+_LEFT_OUT_TRUST = 0.1
+
+
+@dataclass
+class WorkerTotals:
+    """One worker's part in a range of rounds."""
+
+    accepted_count: int = 0
+    step_count: int = 0
+    trust_sum: float = 0.0
+    reasons: Counter[str] = field(default_factory=Counter)
+    """Rounds without it: by `filtered`, `absent` or the reason of the refusal."""
+
+
+@dataclass(frozen=True)
+class LeftOutWorker:
+    """A worker whose shard has had almost no weight in the recent rounds."""
+
+    worker: int
+    site: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class History:
+    """Consecutive records, of which the first only marks the start, and the timings of the others."""
+
+    records: list[Record]
+    timings: list[RoundTimings]
+    known_sites: list[str]
+    """By worker index; empty without a cluster file."""
+
+    @classmethod
+    def read(cls, client: Client, known_sites: list[str]) -> "History":
+        """Reads the whole run."""
+        records = client.get_records()
+        timings = {each.round: each for each in client.get_timings() if 0 < each.round <= records[-1].round}
+        return cls(records, [timings[round_number] for round_number in sorted(timings)], known_sites)
+
+    @property
+    def rounds(self) -> list[Record]:
+        """The records of the training rounds."""
+        return self.records[1:]
+
+    @cached_property
+    def worker_sites(self) -> list[str]:
+        """The site of every worker that the run has had."""
+        counts = [each.worker_count for each in self.timings]
+        counts += [each.worker + 1 for record in self.rounds for each in record.sealed]
+        return self.known_sites + ["unknown"] * (max(counts, default=0) - len(self.known_sites))
+
+    @cached_property
+    def round_seconds(self) -> list[float]:
+        """From each commit to the next. A change of coordinator can step the clock back."""
+        return [max(after.committed_at - before.committed_at, 0.0) for before, after in pairwise(self.records)]
+
+    @cached_property
+    def machine_seconds(self) -> dict[str, float]:
+        """The fleet's time, split into `compute` that reached a commit, `discarded` work and `waiting`."""
+        timings = {each.round: each for each in self.timings}
+        totals = dict.fromkeys(("compute", "discarded", "waiting"), 0.0)
+        for record, seconds in zip(self.rounds, self.round_seconds, strict=True):
+            timing = timings.get(record.round)
+            available = seconds * (timing.worker_count if timing else len(self.worker_sites))
+            # Workers report their own times, so a claim counts for no more than the round lasted.
+            compute = sum(min(each.train_seconds, seconds) for each in record.sealed if each.trust > 0)
+            discarded = max(min(timing.discarded_seconds if timing else 0.0, available - compute), 0.0)
+            totals["compute"] += compute
+            totals["discarded"] += discarded
+            totals["waiting"] += max(available - compute - discarded, 0.0)
+        return totals
+
+    @cached_property
+    def worker_totals(self) -> list[WorkerTotals]:
+        """By worker index."""
+        workers = [WorkerTotals() for _ in self.worker_sites]
+        for record in self.rounds:
+            sealed = {each.worker: each for each in record.sealed}
+            for index, totals in enumerate(workers):
+                if (contribution := sealed.get(index)) and contribution.trust > 0:
+                    totals.accepted_count += 1
+                    totals.step_count += contribution.steps
+                    totals.trust_sum += contribution.trust
+                else:
+                    totals.reasons["filtered" if contribution else record.refusals.get(index, "absent")] += 1
+        return workers
+
+    @cached_property
+    def site_totals(self) -> dict[str, dict[str, float]]:
+        """By site: its workers, the part of their rounds that was accepted, their mean trust and the bytes sent."""
+        result = {}
+        for site, worker_count in Counter(self.worker_sites).items():
+            workers = [each for each, name in zip(self.worker_totals, self.worker_sites, strict=True) if name == site]
+            offered_count = max(worker_count * len(self.rounds), 1)
+            result[site] = {
+                "workers": worker_count,
+                "acceptance": sum(each.accepted_count for each in workers) / offered_count,
+                "trust": sum(each.trust_sum for each in workers) / offered_count,
+                "bytes_sent": sum(each.site_bytes.get(site, 0) for each in self.timings),
+            }
+        return result
+
+    def get_sync_seconds(self, quantile: float) -> float | None:
+        """Returns a quantile of the sync time, or None if no round has one."""
+        values = [each.sync_seconds for each in self.timings if each.sync_seconds is not None]
+        return float(np.quantile(values, quantile)) if values else None
+
+    def find_left_out_workers(self) -> list[LeftOutWorker]:
+        """Returns the workers that kept under a tenth of their nominal weight over the last LEFT_OUT_WINDOW rounds."""
+        recent = History(self.records[-LEFT_OUT_WINDOW - 1 :], [], self.worker_sites)
+        if len(recent.rounds) < _MIN_LEFT_OUT_WINDOW:
+            return []
+        result = []
+        for index, totals in enumerate(recent.worker_totals):
+            if totals.trust_sum < _LEFT_OUT_TRUST * len(recent.rounds):
+                reasons = totals.reasons + Counter({"down-weighted": totals.accepted_count})
+                result.append(LeftOutWorker(index, recent.worker_sites[index], reasons.most_common(1)[0][0]))
+        return result
+
+
+def describe_left_out_workers(workers: list[LeftOutWorker]) -> list[str]:
+    """Returns one warning for each site and reason."""
+    groups: dict[tuple[str, str], list[str]] = {}
+    for each in workers:
+        groups.setdefault((each.site, each.reason), []).append(str(each.worker))
+    return [
+        f"site {site}: the model is not learning from worker{'s' * (len(indices) > 1)} {', '.join(indices)} "
+        f"({reason} in recent rounds)"
+        for (site, reason), indices in groups.items()
+    ]

@@ -1,0 +1,176 @@
+"""The commands that inspect or operate a live or finished run. Each imports what it needs, to start quickly."""
+
+import contextlib
+import json
+import sys
+from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from pullpush.errors import ConfigError
+
+if TYPE_CHECKING:
+    from pullpush.cli.run_files import RunFiles
+    from pullpush.client import Client
+    from pullpush.protocol.records import Record
+
+RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory or an archive.")]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+_DEFAULT_RUN = Path("cluster.toml")
+
+
+def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
+    """Show the round, the estimated finish and what the run is waiting for."""
+    from pullpush.cli.overview import format_overview, read_overview
+
+    with _open_run(run, timeout_seconds=5) as (client, files):
+        overview = read_overview(client, files)
+    _print_result(as_json, overview, format_overview(overview))
+
+
+def log(
+    run: RunPath = _DEFAULT_RUN,
+    first: Annotated[int, typer.Option(min=0, help="The first round to print.")] = 1,
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Wait for new commits until the run ends.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Print one line per commit, with the workers that were filtered, down-weighted or refused."""
+    from pullpush.cli.summary import describe_record
+
+    with _open_run(run) as (client, files):
+        for record in client.follow_commits(first) if follow and not files.is_archive else client.get_records(first):
+            _print_result(as_json, describe_record(record), _format_record(record))
+
+
+def export(
+    run: RunPath = _DEFAULT_RUN,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("model.safetensors"),
+    round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the newest round.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Write a committed model as safetensors, after checking its hash."""
+    with _open_run(run) as (client, _), _explain_write_errors(output):
+        record = client.export(output, round_number)
+    _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
+
+
+def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
+    """Replay every round, and check the chain, the quorum, the stored files and the model hashes."""
+    from rich.console import Console
+    from rich.progress import track
+
+    console = Console(stderr=True)
+    with _open_run(run) as (client, _):
+        total, is_quiet = client.get_head().round + 1, not console.is_terminal
+        *_, record = track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)
+    _print_commit(as_json, record, f"Verified rounds 0 to {record.round}")
+
+
+def archive(
+    run: RunPath,
+    directory: Annotated[Path, typer.Argument(help="A new directory, or an earlier archive of this run to extend.")],
+    as_json: AsJson = False,
+) -> None:
+    """Copy every committed round to a directory that the other commands can read with no server up."""
+    from pullpush.cli.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME
+    from pullpush.protocol.files import write_durably
+
+    with _open_run(run) as (client, files), _explain_write_errors(directory):
+        if (directory / CLUSTER_FILE_NAME).exists() and not type(files).locate(directory).is_archive:
+            raise ConfigError(f"{directory} is the output directory of a run; archive into another directory")
+        record = client.archive(directory)
+        for source, name in ((files.cluster_file, CLUSTER_FILE_NAME), (files.evaluations_file, EVALUATIONS_FILE_NAME)):
+            if source.exists():
+                write_durably(directory / name, [source.read_bytes()])
+    _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {directory}", path=str(directory))
+
+
+def revoke(
+    run: RunPath,
+    workers: Annotated[list[int], typer.Argument(min=0, help="The indices of the workers.")],
+    as_json: AsJson = False,
+) -> None:
+    """Refuse these workers for the rest of the run. No server restarts."""
+    from pullpush.config import Config
+
+    with _open_run(run) as (client, files):
+        if files.is_archive:
+            raise ConfigError(f"{run} is an archive; revoke needs the cluster file of a live run")
+        if max(workers) >= (worker_count := Config.load(files.cluster_file).worker_count):
+            raise ConfigError(f"there is no worker {max(workers)}; the indices are 0 to {worker_count - 1}")
+        for worker in workers:
+            client.revoke(worker)
+    _print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
+
+
+def report(
+    run: RunPath = _DEFAULT_RUN,
+    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("report.html"),
+    as_json: AsJson = False,
+) -> None:
+    """Write one self-contained HTML page about the run so far."""
+    from pullpush.cli.report import write_report
+
+    with _open_run(run) as (client, files), _explain_write_errors(output):
+        summary = write_report(client, files, output)
+    _print_result(as_json, summary | {"path": str(output)}, f"Wrote {output}")
+
+
+def metrics(
+    run: RunPath = _DEFAULT_RUN,
+    port: Annotated[int | None, typer.Option(min=1, max=65535, help="Serve /metrics; by default print once.")] = None,
+    listen_host: Annotated[str, typer.Option(help="The address to serve on, without TLS.")] = "127.0.0.1",
+) -> None:
+    """Print the run's Prometheus metrics, or serve them."""
+    from pullpush.cli.metrics import render_metrics, serve_metrics
+
+    with _open_run(run, timeout_seconds=3) as (client, files):
+        if port is None:
+            sys.stdout.write(render_metrics(client, files))
+        else:
+            serve_metrics(client, files, listen_host, port)
+
+
+@contextlib.contextmanager
+def _open_run(run: Path, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
+    from pullpush.cli.run_files import RunFiles
+    from pullpush.client import Client
+
+    files = RunFiles.locate(run)
+    with Client(files.source, timeout_seconds=timeout_seconds) as client:
+        yield client, files
+
+
+@contextlib.contextmanager
+def _explain_write_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ConfigError(f"{path} cannot be written: {error.strerror}") from None
+
+
+def _print_result(as_json: bool, document: object, text: str) -> None:
+    import msgspec
+
+    print(json.dumps(msgspec.to_builtins(document)) if as_json else text, flush=True)
+
+
+def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> None:
+    document = {"round": record.round, "model_hash": record.commit.model_hash, "is_final": record.commit.is_final}
+    _print_result(as_json, document | fields, f"{text}; model hash {record.commit.model_hash}")
+
+
+def _format_record(record: "Record") -> str:
+    remarks = {
+        "filtered": [str(each.worker) for each in record.sealed if each.trust == 0],
+        "under half weight": [str(each.worker) for each in record.sealed if 0 < each.trust < 0.5],
+        "refused": [f"{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
+    }
+    time = datetime.fromtimestamp(record.committed_at).isoformat(" ", "seconds")
+    parts = [
+        f"round {record.round:<4} {time}  {record.commit.model_hash[:12]}  {len(record.contributors)} contributors"
+    ]
+    return "; ".join(parts + [f"{label}: {', '.join(items)}" for label, items in remarks.items() if items])

@@ -1,0 +1,70 @@
+"""The files that a run leaves in its output directory."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from pullpush.cli.history import History
+from pullpush.cli.run_files import CLUSTER_FILE_NAME, RunFiles
+from pullpush.client import Client
+from pullpush.protocol.files import write_durably
+from pullpush.protocol.records import Record
+
+
+def describe_record(record: Record) -> dict[str, Any]:
+    """Returns a round's line in rounds.jsonl and in `pullpush log --json`."""
+    return {
+        "round": record.round,
+        "parent_hash": record.commit.parent_hash,
+        "model_hash": record.commit.model_hash,
+        "committed_at": record.committed_at,
+        "is_final": record.commit.is_final,
+        "quorum": record.quorum,
+        "spread": record.commit.spread,
+        "contributors": record.contributors,
+        "filtered": [each.worker for each in record.sealed if each.trust == 0],
+        "down_weighted": {each.worker: float(f"{each.trust:.3g}") for each in record.sealed if 0 < each.trust < 0.9995},
+        "refused": record.refusals,
+    }
+
+
+def summarize_history(history: History) -> dict[str, Any]:
+    """Returns the content of summary.json. Times run from the commit of round 0 to the last commit."""
+    head, machine_seconds = history.records[-1], history.machine_seconds
+    accepted_count = sum(each.accepted_count for each in history.worker_totals)
+    return {
+        "rounds": head.round,
+        "is_final": head.commit.is_final,
+        "model_hash": head.commit.model_hash,
+        "workers": len(history.worker_sites),
+        "quorum": min((record.quorum for record in history.rounds), default=head.quorum),
+        "wall_seconds": sum(history.round_seconds),
+        "utilization": machine_seconds["compute"] / (sum(machine_seconds.values()) or 1),
+        "sync_seconds_median": history.get_sync_seconds(0.5),
+        "sync_seconds_p99": history.get_sync_seconds(0.99),
+        "contributors_mean": accepted_count / max(len(history.rounds), 1),
+        "steps_mean": sum(each.step_count for each in history.worker_totals) / max(accepted_count, 1),
+        "machine_seconds": machine_seconds,
+        "sites": history.site_totals,
+        "left_out_workers": msgspec.to_builtins(history.find_left_out_workers()),
+    }
+
+
+def write_run_outputs(client: Client, output_directory: Path, extra: Mapping[str, Any]) -> dict[str, Any]:
+    """Writes model.safetensors, rounds.jsonl and summary.json for the newest commit, and returns the summary.
+
+    The directory's cluster file gives the sites, and its evaluations the accuracy. `extra` is added to the summary.
+    """
+    files = RunFiles(output_directory / CLUSTER_FILE_NAME, output_directory / CLUSTER_FILE_NAME)
+    history = History.read(client, files.load_worker_sites())
+    head = client.export(output_directory / "model.safetensors", history.records[-1].round)
+    lines = [msgspec.json.encode(describe_record(record)) + b"\n" for record in history.rounds]
+    write_durably(output_directory / "rounds.jsonl", lines)
+    summary = summarize_history(history)
+    for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
+        summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
+    summary |= extra
+    write_durably(output_directory / "summary.json", [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])
+    return summary

@@ -1,0 +1,54 @@
+"""Turns a loader into an endless stream of batches that a restarted worker does not replay from its beginning."""
+
+import itertools
+from collections.abc import Generator, Iterable, Sized
+from typing import Any, TypeVar
+
+import numpy as np
+import torch
+from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
+
+from pullpush.errors import ConfigError
+
+Batch = TypeVar("Batch")
+
+
+def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: int) -> Generator[Batch, None, None]:
+    """Yields epoch after epoch. `past_step_count` is the number of steps in the rounds committed before this call.
+
+    After such rounds, a loader that shuffles gets a new seed, and one in fixed order skips that many batches, modulo
+    its length. Epochs are numbered from `past_step_count`, so that `set_epoch` does not repeat an earlier order.
+    """
+    sampler = getattr(getattr(loader, "batch_sampler", None), "sampler", getattr(loader, "sampler", None))
+    owners: list[Any] = [loader, sampler, getattr(loader, "batch_sampler", None), getattr(loader, "dataset", None)]
+    skipped_count = 0
+    if past_step_count:
+        _reseed_generators(owners, [worker_index, past_step_count])
+        is_stream = isinstance(loader, DataLoader) and isinstance(loader.dataset, IterableDataset)
+        is_ordered = sampler is None or isinstance(sampler, SequentialSampler) or not getattr(sampler, "shuffle", True)
+        if is_ordered and isinstance(loader, Sized) and not is_stream:
+            skipped_count = past_step_count % max(len(loader), 1)
+    for epoch in itertools.count(past_step_count):
+        for owner in owners:
+            if hasattr(owner, "set_epoch"):
+                owner.set_epoch(epoch)
+        is_empty = not skipped_count
+        for batch in itertools.islice(loader, skipped_count, None):
+            is_empty = False
+            yield batch
+        if is_empty:
+            raise ConfigError(
+                f"the loader of worker {worker_index} gave no batch; it is empty, smaller than one batch with "
+                "drop_last=True, or an iterator that cannot restart"
+            )
+        skipped_count = 0
+
+
+def _reseed_generators(owners: list[Any], entropy: list[int]) -> None:
+    def derive_seed(seed: int) -> int:
+        return int(np.random.SeedSequence([seed, *entropy]).generate_state(1)[0])
+
+    torch.manual_seed(derive_seed(torch.initial_seed()))
+    for owner in owners:
+        if isinstance(generator := getattr(owner, "generator", None), torch.Generator):
+            generator.manual_seed(derive_seed(generator.initial_seed()))

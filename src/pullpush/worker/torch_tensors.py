@@ -1,0 +1,121 @@
+"""Moves a module's tensors to and from the flat arrays, and applies the drift correction on the module's device."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from pullpush.errors import ConfigError
+from pullpush.protocol.layout import Array, Kind, Layout, TensorSpec
+from pullpush.worker.array_worker import ArrayWorker
+
+
+def get_tensors(model: nn.Module) -> dict[str, Tensor]:
+    """Returns the live entries of the state dict, under the names that they have without `torch.compile`."""
+    tensors: dict[str, Tensor] = getattr(model, "_orig_mod", model).state_dict(keep_vars=True)
+    return tensors
+
+
+def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
+    """Returns the specs of a state dict. Raises ConfigError for an entry that cannot be synchronized."""
+    specs = []
+    owners: dict[object, TensorSpec] = {}
+    for name, tensor in tensors.items():
+        if not isinstance(tensor, Tensor) or tensor.layout != torch.strided or tensor.is_meta:
+            raise ConfigError(f"state dict entry {name!r} is not a dense tensor with data, so it cannot be averaged")
+        if nn.parameter.is_lazy(tensor):
+            raise ConfigError(f"{name!r} is uninitialized; run one forward pass before creating the Worker")
+        kind: Kind = "buffer"
+        if isinstance(tensor, nn.Parameter):
+            kind = "parameter" if tensor.requires_grad else "constant"
+        dtype, shape = str(tensor.dtype).removeprefix("torch."), tuple(tensor.shape)
+        key = (tensor.device, tensor.data_ptr(), dtype, shape, tensor.stride()) if tensor.numel() else name
+        owner = owners.setdefault(key, TensorSpec(name, dtype, shape, kind))
+        specs.append(owner if owner.name == name else TensorSpec(name, dtype, shape, owner.kind, owner.name))
+    return Layout(specs).specs
+
+
+def convert_to_array(tensor: Tensor) -> Array:
+    """Returns the tensor's values as an array, which shares the memory of a CPU tensor."""
+    if tensor.dtype == torch.bfloat16:
+        return tensor.detach().view(torch.int16).numpy(force=True).view(ml_dtypes.bfloat16)
+    return tensor.numpy(force=True)
+
+
+def convert_to_tensor(array: Array) -> Tensor:
+    """Returns a tensor that shares the memory of a writable array."""
+    if array.dtype == ml_dtypes.bfloat16:
+        return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    return torch.from_numpy(array)
+
+
+@torch.no_grad()
+def load_start(model: nn.Module, worker: ArrayWorker) -> None:
+    """Copies the worker's tensors into the module, in place, so that ties and the optimizer's references hold."""
+    tensors = get_tensors(model)
+    for spec in worker.layout.specs:
+        if spec.tied_to is None:
+            tensor = tensors[spec.name].copy_(convert_to_tensor(worker.tensors[spec.name]))
+            if spec.kind == "parameter" and tensor.element_size() < 4:  # rounding must not count as an update
+                convert_to_tensor(worker.layout.get_view(spec, worker.start)).copy_(tensor)
+
+
+@torch.no_grad()
+def store_local_model(model: nn.Module, worker: ArrayWorker) -> None:
+    """Copies the module's parameters and buffers into the worker's tensors."""
+    tensors = get_tensors(model)
+    for spec in worker.layout.get_specs("parameter") + worker.layout.get_specs("buffer"):
+        convert_to_tensor(worker.tensors[spec.name]).copy_(tensors[spec.name])
+    for spec in worker.layout.get_specs("constant"):
+        if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(worker.tensors[spec.name])):
+            raise ConfigError(
+                f"frozen parameter {spec.name!r} changed, but the run keeps its value of round 0; set requires_grad "
+                "before creating the Worker (with lr=0 until it should train), or register it as a buffer"
+            )
+
+
+@dataclass
+class _Group:
+    options: dict[str, Any]
+    names: list[str]
+    parameters: list[Tensor]
+    corrections: list[Tensor]
+    learning_rate_sum: float = 0.0
+
+
+class DriftCorrection:
+    """One round's drift correction, and the learning rates summed over its steps."""
+
+    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, worker: ArrayWorker) -> None:
+        tensors = get_tensors(model)
+        specs = {id(tensors[spec.name]): spec for spec in worker.layout.get_specs("parameter")}
+        self._names = [spec.name for spec in specs.values()]
+        self._groups = []
+        for options in optimizer.param_groups:
+            group = _Group(options, [], [], [])
+            for parameter in options["params"]:
+                if spec := specs.pop(id(parameter), None):
+                    correction = convert_to_tensor(worker.layout.get_view(spec, worker.correction))
+                    if (correction.device, correction.stride()) != (parameter.device, parameter.stride()):
+                        correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
+                    group.names.append(spec.name)
+                    group.parameters.append(parameter.detach())
+                    group.corrections.append(correction)
+            if group.names:
+                self._groups.append(group)
+
+    def apply_step(self) -> None:
+        """Adds each group's current learning rate times the correction to its parameters."""
+        for group in self._groups:
+            learning_rate = float(group.options.get("lr") or 0)
+            group.learning_rate_sum += learning_rate
+            torch._foreach_add_(group.parameters, group.corrections, alpha=learning_rate)
+
+    def get_learning_rate_sums(self) -> dict[str, float]:
+        """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""
+        sums = {name: group.learning_rate_sum for group in self._groups for name in group.names}
+        return dict.fromkeys(self._names, 0.0) | sums

@@ -1,0 +1,172 @@
+"""The worker API for a PyTorch training loop."""
+
+import copy
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
+from os import PathLike
+from typing import Self
+
+import torch
+from torch import nn
+
+from pullpush.errors import ConfigError, RunFailedError
+from pullpush.worker.array_worker import ArrayWorker, Round
+from pullpush.worker.torch_batches import Batch, repeat_batches
+from pullpush.worker.torch_schedule import Schedule, Scheduler, SchedulerUnit, check_scheduler
+from pullpush.worker.torch_tensors import (
+    DriftCorrection,
+    convert_to_array,
+    describe_tensors,
+    get_tensors,
+    load_start,
+    store_local_model,
+)
+
+# Without an optimizer step (a scaler skips them all), a round is left after the first count and the worker fails
+# after the second. Gradient accumulation over fewer batches than the first count is never interrupted.
+_STALLED_BATCH_COUNT = 256
+_MAX_STALLED_BATCH_COUNT = 4096
+
+
+class Worker:
+    """Joins a run with the caller's module and optimizer. Blocks until joined; use it as a context manager.
+
+    The optimizer's state is local. It is kept from round to round, also after a refusal, and is reset to its state at
+    construction when local training gives NaN or infinity.
+
+    Args:
+        model: Its state dict must match the run's; ConfigError names the first difference.
+        optimizer: Its steps are the local steps.
+        cluster_file: Ignored under a launcher, which sets PULLPUSH_CLUSTER_FILE.
+        scheduler: A torch scheduler, or a function from the number of completed rounds to a learning-rate factor.
+        scheduler_unit: What the scheduler counts. By default optimizer steps if the loop steps it after each of
+            them, and otherwise rounds. Either way the worker positions it, and the loop's calls have no effect.
+        index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
+        on_round_end: Called when the local model is in the flat arrays, before the upload.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: torch.optim.Optimizer,
+        cluster_file: str | PathLike[str] | None = None,
+        *,
+        scheduler: Scheduler | None = None,
+        scheduler_unit: SchedulerUnit | None = None,
+        index: int | None = None,
+        on_round_end: Callable[[ArrayWorker], None] | None = None,
+    ) -> None:
+        tensors = get_tensors(model)
+        specs = describe_tensors(tensors)
+        _check_optimizer(optimizer, tensors.values())
+        check_scheduler(optimizer, scheduler, scheduler_unit)
+        arrays = {name: convert_to_array(tensor) for name, tensor in tensors.items()}
+        self.array_worker = ArrayWorker(arrays, cluster_file, specs=specs, index=index)
+        self.config, self.index = self.array_worker.config, self.array_worker.index
+        self.round: Round | None = None
+        """The round in progress; None before the first batch and after the run."""
+        self.step_count = 0
+        """Optimizer steps taken in this round."""
+        self._model, self._optimizer, self._on_round_end = model, optimizer, on_round_end
+        self._initial_state = {parameter: copy.deepcopy(state) for parameter, state in optimizer.state.items()}
+        run = self.config.run
+        self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
+        self._correction: DriftCorrection
+        self._has_begun = self._has_stepped = False
+        self._stalled_batch_count = 0
+        self._hook = optimizer.register_step_post_hook(self._record_step)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Leaves the run and detaches from the optimizer and the scheduler."""
+        self._hook.remove()
+        self._schedule.close()
+        self.array_worker.close()
+
+    def iterate(self, loader: Iterable[Batch]) -> Iterator[Batch]:
+        """Yields batches until the run ends, restarting `loader` as needed, and synchronizes between batches.
+
+        Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
+        """
+        if not self._has_begun:
+            self._has_begun = True
+            self._begin_round()
+        past_step_count = (self.round.number - 1) * self.config.run.local_steps + self.step_count if self.round else 0
+        with closing(repeat_batches(loader, self.index, past_step_count)) as batches:
+            while self._prepare_batch():
+                yield next(batches)
+
+    def _record_step(self, optimizer: torch.optim.Optimizer, *arguments: object) -> None:
+        # A scaler calls a fused optimizer even for a skipped step, and tells it through `found_inf`.
+        if self.round and not getattr(optimizer, "found_inf", None):
+            self._correction.apply_step()
+            self.step_count += 1
+            self._has_stepped = True
+
+    def _prepare_batch(self) -> bool:
+        """Ends the round if it is over, and sets the learning rate. Returns False when the run has ended."""
+        if self.round is None:
+            return False
+        if self._has_stepped:
+            self._has_stepped, self._stalled_batch_count = False, 0
+            if self._schedule.infer_unit() and self.round.schedule_round:
+                self._reset_optimizer()  # a joiner's first step had the rate of the wrong unit, so it is undone
+                self._load_round(self.round)
+                return True
+        else:
+            self._stalled_batch_count += 1
+            if self._stalled_batch_count > _MAX_STALLED_BATCH_COUNT:
+                raise RunFailedError(
+                    f"worker {self.index} took no optimizer step in {_MAX_STALLED_BATCH_COUNT} batches; the loop steps "
+                    "another optimizer, or a gradient scaler skips every step because the loss is not finite"
+                )
+            if self._stalled_batch_count % _STALLED_BATCH_COUNT:
+                return True
+        if self.array_worker.is_round_over(self.step_count):
+            self._finish_round()
+            self._begin_round()
+        else:
+            self._schedule.begin_step(self.round.schedule_round, self.step_count)
+        return self.round is not None
+
+    def _begin_round(self) -> None:
+        self.round = self.array_worker.begin_round()
+        if self.round:
+            self._load_round(self.round)
+        else:
+            load_start(self._model, self.array_worker)
+
+    def _load_round(self, current: Round) -> None:
+        load_start(self._model, self.array_worker)
+        self._correction = DriftCorrection(self._model, self._optimizer, self.array_worker)
+        self._schedule.begin_round(current.schedule_round)
+        self.step_count = 0
+
+    def _finish_round(self) -> None:
+        store_local_model(self._model, self.array_worker)
+        if self._on_round_end:
+            self._on_round_end(self.array_worker)
+        outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
+        if outcome.reason == "non-finite":
+            self._reset_optimizer()
+
+    def _reset_optimizer(self) -> None:
+        self._optimizer.zero_grad()
+        self._optimizer.state.clear()
+        self._optimizer.state.update({key: copy.deepcopy(state) for key, state in self._initial_state.items()})
+
+
+def _check_optimizer(optimizer: torch.optim.Optimizer, tensors: Iterable[torch.Tensor]) -> None:
+    known = set(map(id, tensors))
+    for group_index, group in enumerate(optimizer.param_groups):
+        for parameter in group["params"]:
+            if id(parameter) not in known:
+                raise ConfigError(
+                    f"optimizer group {group_index} holds a parameter of shape {list(parameter.shape)} that is not in "
+                    "the model, so it would not be averaged; pass a module that contains it, such as an nn.ModuleDict"
+                )
