@@ -1,0 +1,232 @@
+"""Runs one etcd member, and lets it rejoin as a learner when its disk is empty, old or damaged.
+
+A member that forgot its votes and acknowledgements must not vote under its old id. journal/etcd-membership.md.
+Usage: python -m pullpush.cli.etcd_member CLUSTER_FILE MEMBER_NAME
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+from yarl import URL
+
+from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.topology import find_etcd
+from pullpush.config import Config, ServerSpec
+from pullpush.errors import ConfigError, PullPushError, UnavailableError
+from pullpush.protocol import files
+from pullpush.protocol.credentials import ETCD_AUTHORITY, OPERATOR, Identity, get_credentials_path
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.transport import Transport
+
+MIN_FREE_BYTES = 256 * 2**20
+_POLL_SECONDS = 0.1
+_HEALTHY_POLL_SECONDS = 2.0
+_TIMING_FLAGS = ("--heartbeat-interval=100", "--election-timeout=1000", "--pre-vote")
+
+
+def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
+    """Returns the identity with which a member asks the replicas: a server of its host, or else the operator."""
+    local = (each for each in config.servers.values() if each.host == member.host and each.role != "etcd")
+    return next((Identity(server.role, server.name) for server in local), OPERATOR)
+
+
+def get_reset_path(config: Config, name: str) -> Path:
+    """Returns the file whose existence makes a member start a new cluster."""
+    return config.get_data_directory(name).with_name(f"{name}.reset")
+
+
+def _format_url(host: str, port: int | None) -> str:
+    return f"https://{URL.build(scheme='https', host=host).host_subcomponent}:{port}"
+
+
+def _get_peer_url(member: ServerSpec) -> str:
+    return _format_url(member.host, member.peer_port)
+
+
+class EtcdMember:
+    """One `role = "etcd"` entry of the cluster file."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        self.config, self.spec = config, config.servers[name]
+        self.directory, self._reset_path = config.get_data_directory(name), get_reset_path(config, name)
+        self._identity = Identity("etcd", name)
+        self._gateway = EtcdGateway(config, self._identity)
+        self._last_message = ""
+
+    def run(self) -> int:
+        """Runs etcd until a signal ends it or it fails with no cluster to rejoin. Returns its exit code."""
+        while True:
+            self._check_resources()
+            flags = self._wait_for_start_flags()
+            with subprocess.Popen(self._build_command(flags), env=self._build_environment()) as process:
+                try:
+                    is_superseded = self._monitor(process)
+                finally:
+                    process.kill()
+            # While the others have no quorum, this disk may be the only way to get one.
+            if not is_superseded and (process.returncode < 0 or not self._find_quorum_peer()):
+                return abs(process.returncode)
+            self._check_resources()
+            self._move_directory_aside()
+
+    def _log(self, message: str) -> None:
+        if message != self._last_message:
+            self._last_message = message
+            line = {"time": datetime.now(UTC).isoformat(), "server": self.spec.name, "message": message}
+            print(json.dumps(line), file=sys.stderr, flush=True)
+
+    def _get_listen_addresses(self) -> list[tuple[str, int]]:
+        """Returns the client and the peer address. etcd binds only to IP addresses."""
+        host = str(socket.getaddrinfo(self.spec.listen_host or self.spec.host, None)[0][4][0])
+        return [(host, self.spec.listen_port or self.spec.port), (host, self.spec.peer_port or 0)]
+
+    def _check_resources(self) -> None:
+        """Rules out the causes of a failed start that a new data directory would not fix."""
+        try:
+            files.create_directory(self.directory.parent)
+            for host, port in self._get_listen_addresses():
+                socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+        except OSError as error:
+            raise ConfigError(f"{self.spec.name} cannot start on {self.spec.host}: {error}") from None
+        if shutil.disk_usage(self.directory.parent).free < MIN_FREE_BYTES:
+            raise UnavailableError(f"{self.directory.parent} has under {MIN_FREE_BYTES >> 20} MiB free for etcd")
+
+    def _wait_for_start_flags(self) -> list[str]:
+        while True:
+            if self._reset_path.exists():
+                self._move_directory_aside()
+                self._reset_path.unlink()
+                self._log("starting a new etcd cluster, as `pullpush reset-etcd` requested")
+                return _get_bootstrap_flags({self.spec.name: _get_peer_url(self.spec)}, "new", secrets.token_hex(8))
+            if any(self.directory.glob("member/wal/*.wal")):
+                return []
+            self._move_directory_aside()
+            try:
+                self.config = Config.load(self.config.path)
+                if peer := self._find_quorum_peer():
+                    return _get_bootstrap_flags(self._add_as_learner(peer), "existing")
+                asyncio.run(self._check_run_is_new())
+                members = self.config.get_servers("etcd")
+                return _get_bootstrap_flags({member.name: _get_peer_url(member) for member in members}, "new")
+            except PullPushError as error:
+                self._log(f"waiting with an empty disk: {error}")
+            time.sleep(_POLL_SECONDS)
+
+    async def _check_run_is_new(self) -> None:
+        """Raises UnavailableError unless a majority of replicas answer and none of those has a commit."""
+        transport = Transport(self.config, get_replica_client_identity(self.config, self.spec))
+        replicas = self.config.get_servers("replica")
+        calls = [transport.call(replica.name, "/status", None, ReplicaStatus, idle_seconds=3) for replica in replicas]
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        await transport.close()
+        statuses = [reply for reply in replies if isinstance(reply, ReplicaStatus)]
+        if any(status.head for status in statuses):
+            raise UnavailableError(
+                "the run has started and the other members have no quorum; "
+                "if a majority of them lost their disks, use `pullpush reset-etcd`"
+            )
+        if len(statuses) < self.config.replica_majority:
+            raise UnavailableError(f"{len(statuses)} of {len(replicas)} replicas answer, and no etcd cluster does")
+
+    def _find_quorum_peer(self) -> ServerSpec | None:
+        peers = [member for member in self.config.get_servers("etcd") if member.name != self.spec.name]
+        with ThreadPoolExecutor() as pool:
+            cluster_ids = pool.map(self._gateway.get_cluster_id, peers)
+            return next((peer for peer, cluster_id in zip(peers, cluster_ids, strict=True) if cluster_id), None)
+
+    def _add_as_learner(self, peer: ServerSpec) -> dict[str, str]:
+        """Replaces this member's old id with a learner's. Returns the peer URL of every member by name."""
+        url = _get_peer_url(self.spec)
+        for member in self._gateway.call(peer, "cluster/member/list", {})["members"]:
+            if member.get("name") == self.spec.name or url in member["peerURLs"]:
+                self._gateway.call(peer, "cluster/member/remove", {"ID": member["ID"]})
+        reply = self._gateway.call(peer, "cluster/member/add", {"peerURLs": [url], "isLearner": True})
+        self._log("joining the etcd cluster as a learner")
+        others = [member for member in reply["members"] if url not in member["peerURLs"]]
+        return {member.get("name", member["ID"]): member["peerURLs"][0] for member in others} | {self.spec.name: url}
+
+    def _monitor(self, process: subprocess.Popen[bytes]) -> bool:
+        """Promotes a learner. Returns False when etcd exits, and True once its data belongs to a replaced cluster."""
+        while process.poll() is None:
+            if self._reset_path.exists():
+                return True
+            is_voting = self._gateway.get_cluster_id(self.spec) is not None
+            if not is_voting and (peer := self._find_quorum_peer()):
+                with contextlib.suppress(UnavailableError):  # etcd refuses to promote a learner that is behind
+                    members = self._gateway.call(peer, "cluster/member/list", {})["members"]
+                    own = [member for member in members if _get_peer_url(self.spec) in member["peerURLs"]]
+                    if not own:
+                        return True
+                    if own[0].get("isLearner") and own[0].get("clientURLs"):
+                        self._gateway.call(peer, "cluster/member/promote", {"ID": own[0]["ID"]})
+                        self._log("caught up and promoted to a voting member")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(_HEALTHY_POLL_SECONDS if is_voting else _POLL_SECONDS)
+        return False
+
+    def _move_directory_aside(self) -> None:
+        if self.directory.is_dir() and any(self.directory.iterdir()):
+            target = self.directory.with_name(f"{self.spec.name}.old-{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
+            self.directory.rename(target)
+            files.sync_directory(target.parent)
+            self._log(f"etcd cannot use {self.directory}; moved it to {target}")
+
+    def _build_command(self, flags: Sequence[str]) -> list[str]:
+        client_url, peer_url = (_format_url(*address) for address in self._get_listen_addresses())
+        certificate = get_credentials_path(self.config, self._identity.file_name)
+        authority = get_credentials_path(self.config, f"{ETCD_AUTHORITY}.pem")
+        tls = (
+            "client-cert-auth",
+            f"cert-file={certificate}",
+            f"key-file={certificate}",
+            f"trusted-ca-file={authority}",
+        )
+        return [
+            find_etcd(),
+            f"--name={self.spec.name}",
+            f"--data-dir={self.directory}",
+            f"--listen-client-urls={client_url}",
+            f"--listen-peer-urls={peer_url}",
+            f"--advertise-client-urls={_format_url(self.spec.host, self.spec.port)}",
+            f"--initial-advertise-peer-urls={_get_peer_url(self.spec)}",
+            *(f"--{prefix}{flag}" for prefix in ("", "peer-") for flag in tls),
+            *_TIMING_FLAGS,
+            "--auto-compaction-mode=revision",
+            "--auto-compaction-retention=1000",
+            # The check refuses a learner while any other member is down, though a learner never counts for a quorum.
+            "--strict-reconfig-check=false",
+            "--logger=zap",
+            "--log-level=warn",
+            *flags,
+        ]
+
+    @staticmethod
+    def _build_environment() -> dict[str, str]:
+        # Peers are authenticated by their certificates; behind NAT or on a second interface their addresses differ.
+        inherited = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        return inherited | {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true", "NO_PROXY": "*"}
+
+
+def _get_bootstrap_flags(peer_urls: Mapping[str, str], state: str, token: str = "pullpush") -> list[str]:
+    members = ",".join(f"{name}={url}" for name, url in peer_urls.items())
+    return [f"--initial-cluster={members}", f"--initial-cluster-state={state}", f"--initial-cluster-token={token}"]
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(EtcdMember(Config.load(sys.argv[1]), sys.argv[2]).run())
+    except PullPushError as error:
+        print(error, file=sys.stderr)
+        sys.exit(2 if isinstance(error, ConfigError) else 1)

@@ -1,0 +1,163 @@
+"""All servers of a run as processes on this machine, bound to loopback."""
+
+import contextlib
+import random
+import socket
+import string
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self
+
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.processes import stop_processes
+from pullpush.cli.topology import create_server_process, plan_servers
+from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.errors import ConfigError, UnavailableError
+from pullpush.protocol.credentials import create_credentials
+
+LOOPBACK = "127.0.0.1"
+CLUSTER_FILE_NAME = "cluster.toml"
+SITE_NAMES = string.ascii_lowercase
+
+# Below the ephemeral range, so that no outgoing connection takes the port of a server that is restarting.
+_PORTS = range(10_000, 32_000)
+
+
+class PortReservations:
+    """Claims TCP ports against other launchers by holding the UDP ports of the same numbers."""
+
+    def __init__(self) -> None:
+        self._sockets: dict[int, socket.socket] = {}
+
+    def reserve_port(self, port: int) -> bool:
+        """Returns whether `port` is free and now reserved."""
+        if port not in self._sockets:
+            claim = socket.socket(type=socket.SOCK_DGRAM)
+            try:
+                claim.bind((LOOPBACK, port))
+                socket.create_server((LOOPBACK, port)).close()
+            except OSError:
+                claim.close()
+                return False
+            self._sockets[port] = claim
+        return True
+
+    def allocate_port(self) -> int:
+        """Reserves and returns a free port."""
+        for port in random.SystemRandom().choices(_PORTS, k=1000):
+            if port not in self._sockets and self.reserve_port(port):
+                return port
+        raise UnavailableError(f"no free port on {LOOPBACK} between {_PORTS.start} and {_PORTS.stop}")
+
+    def close(self) -> None:
+        """Releases all ports."""
+        while self._sockets:
+            self._sockets.popitem()[1].close()
+
+
+def plan_worker_groups(
+    worker_count: int, site_count: int, shard_sizes: Sequence[float] | None = None
+) -> tuple[WorkerGroup, ...]:
+    """Returns one loopback group per site. Worker i is in site `i * site_count // worker_count`."""
+    if not 1 <= site_count <= min(worker_count, len(SITE_NAMES)):
+        raise ConfigError(f"{site_count} sites need as many workers, not {worker_count}; use 1 to {len(SITE_NAMES)}")
+    bounds = [-(-index * worker_count // site_count) for index in range(site_count + 1)]
+    return tuple(
+        WorkerGroup(
+            host=LOOPBACK,
+            site=site,
+            count=end - first,
+            shard_sizes=None if shard_sizes is None else tuple(map(float, shard_sizes[first:end])),
+        )
+        for site, first, end in zip(SITE_NAMES, bounds, bounds[1:], strict=False)
+    )
+
+
+class LocalCluster:
+    """The servers of a loopback cluster file. Leaving the `with` block stops them; a dead one is not restarted.
+
+    `processes[name]` starts, kills and signals one server. Logs are in `logs/<name>.log` beside the cluster file.
+    """
+
+    def __init__(self, config: Config, ports: PortReservations | None = None) -> None:
+        self.config = config
+        self.log_directory = config.resolve_path("logs")
+        self.initial_model_path = config.resolve_path(config.run.initial_model)
+        self.processes = {
+            name: create_server_process(config, name, self.log_directory / f"{name}.log") for name in config.servers
+        }
+        self._ports = ports or PortReservations()
+
+    @classmethod
+    def create(
+        cls,
+        directory: Path,
+        run: RunSettings,
+        *,
+        worker_count: int,
+        site_count: int = 1,
+        algorithm: AlgorithmSettings | None = None,
+        use_etcd: bool = False,
+        aggregators_per_site: int = 1,
+        shard_sizes: Sequence[float] | None = None,
+        sketch_seed: int | None = None,
+    ) -> Self:
+        """Writes a cluster file and credentials to `directory`. Save a model to `initial_model_path`, then `start`."""
+        ports, workers = PortReservations(), plan_worker_groups(worker_count, site_count, shard_sizes)
+        site_hosts = {group.site: [LOOPBACK] * aggregators_per_site for group in workers}
+        servers = plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())
+        document = ClusterFile(run=run, algorithm=algorithm or AlgorithmSettings(), servers=servers, workers=workers)
+        cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
+        directory.mkdir(parents=True, exist_ok=True)
+        create_credentials(cluster.config, sketch_seed)
+        document.save(cluster.config.path)
+        return cluster
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+        self._ports.close()
+
+    def start(self, *, wait: bool = True) -> None:
+        """Starts every server that is not running, and by default waits until all are ready."""
+        for name, server in self.config.servers.items():
+            if self.processes[name].is_running:
+                continue
+            for port in filter(None, (server.port, server.peer_port)):
+                if not self._ports.reserve_port(port):
+                    raise ConfigError(f"{self.config.path}: port {port} of {name} is in use by another process")
+            self.processes[name].start()
+        if wait:
+            self.wait_until_ready()
+
+    def wait_until_ready(self, timeout_seconds: float = 180.0) -> None:
+        """Returns once every server listens and every etcd member votes. Raises UnavailableError otherwise."""
+        deadline = time.monotonic() + timeout_seconds
+        for name in self.config.servers:
+            while not self._is_ready(name):
+                for process in self.processes.values():
+                    if not process.is_running:
+                        raise UnavailableError(f"{process.name} exited; its log ends:\n{process.read_log_tail()}")
+                if time.monotonic() > deadline:
+                    tail = self.processes[name].read_log_tail()
+                    raise UnavailableError(f"{name} is not ready after {timeout_seconds:g} s; its log ends:\n{tail}")
+                time.sleep(0.05)
+
+    def stop(self) -> None:
+        """Stops every server. `start` then resumes the run."""
+        # Killed, because an etcd leader that gets SIGTERM waits for a successor; no server needs a clean shutdown.
+        for server in self.config.get_servers("etcd"):
+            self.processes[server.name].kill()
+        stop_processes(self.processes.values())
+
+    def _is_ready(self, name: str) -> bool:
+        server = self.config.servers[name]
+        if server.role == "etcd":
+            return EtcdGateway(self.config).get_cluster_id(server) is not None
+        with contextlib.suppress(OSError), socket.create_connection((server.host, server.port), timeout=1):
+            return True
+        return False

@@ -1,0 +1,127 @@
+"""Child processes that can be restarted and that never outlive the process that started them."""
+
+import contextlib
+import functools
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+
+from pullpush.errors import ConfigError
+
+STOP_TIMEOUT_SECONDS = 3.0
+
+# Leads a child's process group. Its `read` returns once this process has exited, even by SIGKILL.
+_GUARD_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
+
+
+@functools.cache
+def _get_guard_pipe() -> int:
+    """Returns the read end of a pipe whose write end stays open for the life of this process."""
+    return os.pipe()[0]
+
+
+class ManagedProcess:
+    """A command in a process group of its own. Signals reach all of its descendants.
+
+    Output is appended to `log_path`, or goes to this process's streams if that is None.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        command: Sequence[str],
+        log_path: Path | None,
+        environment: Mapping[str, str] | None = None,
+        *,
+        niceness: int = 0,
+    ) -> None:
+        self.name, self.command, self.log_path = name, list(command), log_path
+        self.environment, self.niceness = dict(environment or {}), niceness
+        self._process: subprocess.Popen[bytes] | None = None
+        self._guard: subprocess.Popen[bytes] | None = None
+
+    @property
+    def pid(self) -> int:
+        """The process id of the latest start."""
+        assert self._process, f"{self.name} was never started"
+        return self._process.pid
+
+    @property
+    def is_running(self) -> bool:
+        """Whether the command was started and has not exited."""
+        return self._process is not None and self._process.poll() is None
+
+    def get_exit_code(self) -> int | None:
+        """Returns the exit code of the latest start, which is negative after a signal, or None if there is none."""
+        return self._process.poll() if self._process else None
+
+    def start(self) -> None:
+        """Starts the command, after killing whatever an earlier start left."""
+        self.kill()
+        with contextlib.ExitStack() as stack:
+            log = None
+            if self.log_path:
+                self.log_path.parent.mkdir(parents=True, exist_ok=True)
+                log = stack.enter_context(self.log_path.open("ab"))
+            null = subprocess.DEVNULL
+            self._guard = subprocess.Popen(
+                _GUARD_COMMAND, stdin=_get_guard_pipe(), stdout=null, stderr=null, process_group=0
+            )
+            try:
+                self._process = subprocess.Popen(
+                    self.command,
+                    stdin=null,
+                    stdout=log,
+                    stderr=log,
+                    env={**os.environ, **self.environment},
+                    process_group=self._guard.pid,
+                )
+            except OSError as error:
+                self.kill()
+                raise ConfigError(f"cannot start {self.command[0]!r}: {error.strerror}") from None
+        if self.niceness:
+            os.setpriority(os.PRIO_PGRP, self._guard.pid, os.getpriority(os.PRIO_PROCESS, 0) + self.niceness)
+
+    def send_signal(self, number: int) -> None:
+        """Signals the command and its descendants; SIGSTOP and SIGCONT pause and resume them."""
+        if self._guard:
+            os.killpg(self._guard.pid, number)
+            os.kill(self._guard.pid, signal.SIGCONT)
+
+    def wait(self, timeout_seconds: float | None = None) -> int | None:
+        """Returns the exit code, or None after the timeout."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return self._process.wait(timeout_seconds) if self._process else None
+        return None
+
+    def kill(self) -> None:
+        """Sends SIGKILL to the command and its descendants, and waits for the command."""
+        self.send_signal(signal.SIGKILL)
+        self.wait()
+        guard, self._guard = self._guard, None
+        if guard:
+            guard.wait()
+
+    def read_log_tail(self, line_count: int = 15) -> str:
+        """Returns the last lines of the log, for error messages."""
+        return read_tail(self.log_path, line_count) if self.log_path else ""
+
+
+def read_tail(path: Path, line_count: int) -> str:
+    """Returns the last lines of a text file."""
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - 8192))
+        return "\n".join(file.read().decode(errors="replace").splitlines()[-line_count:])
+
+
+def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float = STOP_TIMEOUT_SECONDS) -> None:
+    """Sends SIGTERM to all processes, and SIGKILL to whatever is left after the timeout."""
+    deadline = time.monotonic() + timeout_seconds
+    for process in processes:
+        process.send_signal(signal.SIGTERM)
+    for process in processes:
+        process.wait(max(0.0, deadline - time.monotonic()))
+        process.kill()
