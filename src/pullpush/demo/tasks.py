@@ -97,24 +97,25 @@ class Task:
 
     def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
         """Generates one worker's inputs and labels."""
-        sites = np.full(self.shard_sizes[worker_index], self.sites[worker_index])
-        return self._draw_samples(1 + worker_index, self.class_priors[worker_index], sites)
-
-    @cached_property
-    def held_out_sites(self) -> Indices:
-        """The site of each held-out sample, in proportion to the sites' data."""
-        sites = np.repeat(self.sites, self.shard_sizes)
-        return sites[np.arange(_HELD_OUT_COUNT) * len(sites) // _HELD_OUT_COUNT]
+        return self._draw_samples(1 + worker_index, np.full(self.shard_sizes[worker_index], worker_index))
 
     @cached_property
     def held_out(self) -> tuple[torch.Tensor, torch.Tensor]:
-        """Fresh inputs and labels, with the class frequencies of the union of the shards."""
-        return self._draw_samples(0, self.class_shares, self.held_out_sites)
+        """Fresh inputs and labels with the distribution of the union of the shards."""
+        return self._draw_samples(0, self.held_out_workers)
 
-    def _draw_samples(self, stream: int, prior: Doubles, sites: Indices) -> tuple[torch.Tensor, torch.Tensor]:
+    @cached_property
+    def held_out_workers(self) -> Indices:
+        """The worker from whose distribution each held-out sample is drawn."""
+        workers = np.repeat(np.arange(len(self.sites)), self.shard_sizes)
+        return workers[np.arange(_HELD_OUT_COUNT) * len(workers) // _HELD_OUT_COUNT]
+
+    def _draw_samples(self, stream: int, workers: Indices) -> tuple[torch.Tensor, torch.Tensor]:
         generator = np.random.default_rng([self.seed, 1, stream])
-        labels = generator.choice(self.class_count, len(sites), p=prior)
-        return torch.from_numpy(self.mixture.draw_inputs(generator, labels, sites)), torch.from_numpy(labels)
+        thresholds = self.class_priors.cumsum(axis=1)[workers, :-1]
+        labels = (generator.random((len(workers), 1)) >= thresholds).sum(axis=1)
+        inputs = self.mixture.draw_inputs(generator, labels, self.sites[workers])
+        return torch.from_numpy(inputs), torch.from_numpy(labels)
 
 
 def create_task(name: str, *, worker_count: int, site_count: int, seed: int, concentration: float = 0.1) -> Task:

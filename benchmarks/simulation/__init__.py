@@ -1,0 +1,1 @@
+"""A single-process simulation of a training run, on the product's own algorithm/ code."""

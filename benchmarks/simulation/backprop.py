@@ -1,0 +1,192 @@
+"""Forward pass, backward pass and optimizer steps of a small sequential network, on a flat parameter vector.
+
+A layer is a linear map or a convolution, then a bias or BatchNorm, then a ReLU unless it is the last.
+Activations are [channel, position, sample], so every loop vectorizes over the samples of a batch.
+"""
+
+import numpy as np
+
+from benchmarks.simulation.matmul import add_and_clamp, compile_function, copy_row, multiply, sum_row, transpose
+
+LAYER = np.dtype(
+    [
+        (name, np.int64)
+        for name in (
+            *("weight", "bias", "gain"),  # offsets into the parameters; gain is -1 without BatchNorm
+            "statistics",  # offset of the running means, which the running variances follow
+            *("channel_count", "fan_in", "position_count"),
+            "patches",  # offset into the table of input indices of a convolution; -1 for a linear layer
+        )
+    ]
+)
+# Rows of a layer's workspace
+INPUT, _COLUMNS, _NORMALIZED, _INVERSE_DEVIATIONS, _GRADIENT, _SCRATCH = range(6)
+WORKSPACE_ROW_COUNT = 6
+_ZERO, _ONE = np.float32(0), np.float32(1)
+
+
+@compile_function
+def _normalize(layer, parameters, statistics, is_frozen, channel, values, workspace):
+    count = np.float32(len(values))
+    mean_index = layer.statistics + channel
+    variance_index = mean_index + layer.channel_count
+    mean, variance = statistics[mean_index], statistics[variance_index]
+    if not is_frozen:
+        mean, variance = _ZERO, _ZERO
+        for j in range(len(values)):
+            mean += values[j]
+        mean /= count
+        for j in range(len(values)):
+            variance += (values[j] - mean) * (values[j] - mean)
+        statistics[mean_index] += 0.1 * (mean - statistics[mean_index])
+        statistics[variance_index] += 0.1 * (variance / (count - 1) - statistics[variance_index])
+        variance /= count
+    inverse = workspace[_INVERSE_DEVIATIONS, channel] = _ONE / np.sqrt(variance + np.float32(1e-5))
+    normalized, gain = workspace[_NORMALIZED, channel * len(values) :], parameters[layer.gain + channel]
+    for j in range(len(values)):
+        normalized[j] = (values[j] - mean) * inverse
+    for j in range(len(values)):
+        values[j] = gain * normalized[j]
+
+
+@compile_function
+def _backpropagate_normalization(layer, parameters, gradient, is_frozen, channel, errors, workspace):
+    normalized, total = workspace[_NORMALIZED, channel * len(errors) :], _ZERO
+    for j in range(len(errors)):
+        total += errors[j] * normalized[j]
+    gradient[layer.gain + channel] = total
+    share = _ZERO if is_frozen else _ONE / np.float32(len(errors))
+    mean, slope = share * gradient[layer.bias + channel], share * total
+    scale = parameters[layer.gain + channel] * workspace[_INVERSE_DEVIATIONS, channel]
+    for j in range(len(errors)):
+        errors[j] = scale * (errors[j] - mean - slope * normalized[j])
+
+
+@compile_function
+def _run_forward(layers, patches, workspaces, parameters, statistics, is_frozen, batch_size):
+    for index in range(len(layers)):
+        layer, workspace, output = layers[index], workspaces[index], workspaces[index + 1, INPUT]
+        columns, width = workspace[INPUT], layer.position_count * batch_size
+        if layer.patches >= 0:
+            columns = workspace[_COLUMNS]
+            for k in range(layer.fan_in * layer.position_count):
+                source = patches[layer.patches + k]
+                if source >= 0:  # padding stays zero
+                    copy_row(columns[k * batch_size :], workspace[INPUT, source * batch_size :], batch_size, False)
+        multiply(output, parameters[layer.weight :], columns, layer.channel_count, layer.fan_in, width, False)
+        floor = _ZERO if index + 1 < len(layers) else np.float32(-np.inf)
+        for channel in range(layer.channel_count):
+            values = output[channel * width : (channel + 1) * width]
+            if layer.gain >= 0:
+                _normalize(layer, parameters, statistics, is_frozen, channel, values, workspace)
+            add_and_clamp(values, parameters[layer.bias + channel], floor, width)
+
+
+@compile_function
+def _run_backward(layers, patches, workspaces, parameters, gradient, is_frozen, batch_size):
+    for index in range(len(layers) - 1, -1, -1):
+        layer, workspace, errors = layers[index], workspaces[index], workspaces[index + 1, _GRADIENT]
+        width, scratch = layer.position_count * batch_size, workspace[_SCRATCH]
+        if index + 1 < len(layers):
+            outputs = workspaces[index + 1, INPUT]
+            for j in range(layer.channel_count * width):
+                errors[j] *= np.float32(outputs[j] > 0)
+        for channel in range(layer.channel_count):
+            row = errors[channel * width : (channel + 1) * width]
+            gradient[layer.bias + channel] = sum_row(row, width)
+            if layer.gain >= 0:
+                _backpropagate_normalization(layer, parameters, gradient, is_frozen, channel, row, workspace)
+        transpose(scratch, workspace[_COLUMNS if layer.patches >= 0 else INPUT], layer.fan_in, width)
+        multiply(gradient[layer.weight :], errors, scratch, layer.channel_count, width, layer.fan_in, False)
+        if index == 0:
+            return
+        target = scratch if layer.patches >= 0 else workspace[_GRADIENT]
+        multiply(target, parameters[layer.weight :], errors, layer.fan_in, layer.channel_count, width, True)
+        if layer.patches >= 0:
+            previous = layers[index - 1]
+            workspace[_GRADIENT, : previous.channel_count * previous.position_count * batch_size] = 0
+            for k in range(layer.fan_in * layer.position_count):
+                source = patches[layer.patches + k]
+                if source >= 0:
+                    copy_row(workspace[_GRADIENT, source * batch_size :], scratch[k * batch_size :], batch_size, True)
+
+
+@compile_function
+def _differentiate_loss(workspace, labels, samples, logit_offsets):
+    """Writes the gradient of the mean cross-entropy with respect to the logits."""
+    size, logits, errors = len(samples), workspace[INPUT], workspace[_GRADIENT]
+    largest, total = workspace[_SCRATCH, :size], workspace[_COLUMNS, :size]
+    largest[:], total[:] = -np.inf, 0
+    for k in range(len(logit_offsets)):
+        row, offset = logits[k * size :], logit_offsets[k]
+        for j in range(size):
+            largest[j] = max(largest[j], row[j] + offset)
+    for k in range(len(logit_offsets)):
+        row, target, offset = logits[k * size :], errors[k * size :], logit_offsets[k]
+        for j in range(size):
+            target[j] = max(row[j] + offset - largest[j], np.float32(-32)) * np.float32(1 / 64)
+    for j in range(len(logit_offsets) * size):  # exp(64 x) as a polynomial, which vectorizes
+        x, value = errors[j], np.float32(1 / 720)
+        for coefficient in (1 / 120, 1 / 24, 1 / 6, 1 / 2, 1.0, 1.0):
+            value = value * x + np.float32(coefficient)
+        for _ in range(6):
+            value *= value
+        errors[j] = value
+    for k in range(len(logit_offsets)):
+        copy_row(total, errors[k * size :], size, True)
+    for j in range(size):
+        total[j] = _ONE / (total[j] * np.float32(size))
+    for k in range(len(logit_offsets)):
+        target = errors[k * size :]
+        for j in range(size):
+            target[j] *= total[j]
+    for j in range(size):
+        errors[labels[samples[j]] * size + j] -= _ONE / np.float32(size)
+
+
+@compile_function
+def _step_sgd(parameters, gradient, share, correction, rate, decay, velocities):
+    for j in range(len(parameters)):
+        velocity = np.float32(0.9) * velocities[j] + share * gradient[j] + decay * parameters[j]
+        parameters[j] += rate * (correction[j] - velocity)
+        velocities[j] = velocity
+
+
+@compile_function
+def _step_adamw(parameters, gradient, share, correction, rate, decay, moments, step_number):
+    means, squares = moments[0], moments[1]
+    mean_scale, square_scale = np.float32(1 / (1 - 0.9**step_number)), np.float32(1 / (1 - 0.999**step_number))
+    for j in range(len(parameters)):
+        value = share * gradient[j]
+        mean = np.float32(0.9) * means[j] + np.float32(0.1) * value
+        square = np.float32(0.999) * squares[j] + np.float32(0.001) * value * value
+        direction = mean_scale * mean / (np.sqrt(square_scale * square) + np.float32(1e-8))
+        parameters[j] += rate * (correction[j] - direction - decay * parameters[j])
+        means[j], squares[j] = mean, square
+
+
+@compile_function
+def train(network, inputs, labels, samples, logit_offsets, parameters, statistics, is_frozen, correction, optimizer):
+    """Takes one step for each `samples[step, batch, :]`, on the mean gradient of that step's batches.
+
+    `optimizer` is (learning rate, weight decay, earlier steps, moments): one row of moments means SGD with momentum
+    0.9, and two rows mean AdamW. Each step also adds the learning rate times `correction`.
+    """
+    layers, patches, workspaces, gradients = network
+    rate, decay, earlier_step_count, moments = optimizer
+    step_count, batch_count, batch_size = samples.shape
+    gradient, share, input_size = gradients[0], np.float32(1 / batch_count), inputs.shape[1]
+    for step in range(step_count):
+        for batch in range(batch_count):
+            for j in range(batch_size):
+                copy_row(workspaces[0, _SCRATCH, j * input_size :], inputs[samples[step, batch, j]], input_size, False)
+            transpose(workspaces[0, INPUT], workspaces[0, _SCRATCH], batch_size, input_size)
+            _run_forward(layers, patches, workspaces, parameters, statistics, is_frozen, batch_size)
+            _differentiate_loss(workspaces[-1], labels, samples[step, batch], logit_offsets)
+            _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], is_frozen, batch_size)
+            if batch:
+                copy_row(gradient, gradients[1], len(gradient), True)
+        if len(moments) == 1:
+            _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
+        else:
+            _step_adamw(parameters, gradient, share, correction, rate, decay, moments, earlier_step_count + step + 1)

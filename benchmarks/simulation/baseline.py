@@ -1,0 +1,32 @@
+"""Every-step synchronization, with all workers taking all their steps."""
+
+import numpy as np
+
+from benchmarks.simulation.network import Network, Optimizer
+from benchmarks.simulation.problem import Scenario, create_problem, get_learning_rate
+from pullpush.demo.tasks import Task
+
+
+def train_baseline(scenario: Scenario) -> dict:
+    """Returns the final scores, and the accuracy at every tenth of the run under "curve".
+
+    Each step averages worker_count x 16 samples from the union of the shards. BatchNorm sees groups of up to 128
+    samples from that union, which stands for BatchNorm synchronized across workers.
+    """
+    problem, generator = create_problem(scenario), np.random.default_rng([scenario.seed, 4])
+    union = tuple(np.concatenate(arrays) for arrays in zip(*problem.shards, strict=True))
+    group_size = Task.batch_size * int(np.gcd(scenario.worker_count, 8))
+    shape = scenario.local_steps, scenario.worker_count * Task.batch_size // group_size, group_size
+    network = Network(problem.module, union[0].shape[1:], group_size)
+    parameters, statistics = network.initial_parameters, network.initial_statistics
+    optimizer = Optimizer(scenario.optimizer, problem.weight_decay, len(parameters))
+    offsets, curve = np.zeros(problem.module[-1].out_features, np.float32), []
+    for round_number in range(1, scenario.round_count + 1):
+        samples, rate = (
+            generator.integers(len(union[1]), size=shape),
+            get_learning_rate(scenario, problem, round_number),
+        )
+        network.train(union, samples, parameters, statistics, optimizer, rate, logit_offsets=offsets)
+        if round_number * 10 % scenario.round_count < 10:
+            curve.append(problem.evaluate(network.load(parameters, statistics)))
+    return curve[-1] | {"curve": [round(scores["accuracy"], 2) for scores in curve]}

@@ -1,0 +1,162 @@
+"""Float32 matrix kernels for sizes at which a BLAS call costs more than its arithmetic.
+
+Matrices are flat and row-major. Numba does not keep a tile of sums in registers, so the tiles are emitted as LLVM IR.
+"""
+
+import numba
+from llvmlite import ir
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+LANE_COUNT = 16
+_VECTOR = ir.VectorType(ir.FloatType(), LANE_COUNT)
+
+compile_function = numba.njit(cache=True, fastmath={"contract", "reassoc", "nsz"}, error_model="numpy", _nrt=False)
+
+
+def _get_pointers(context, builder, signature, arguments):
+    pairs = zip(signature.args, arguments, strict=True)
+    return [
+        context.make_array(kind)(context, builder, value).data if hasattr(kind, "ndim") else value
+        for kind, value in pairs
+    ]
+
+
+def _get_vector_pointer(builder, base, stride, row, vector=0):
+    row = stride.type(row) if isinstance(row, int) else row
+    offset = builder.add(builder.mul(stride, row), stride.type(vector * LANE_COUNT))
+    return builder.bitcast(builder.gep(base, [offset]), _VECTOR.as_pointer())
+
+
+def _shuffle(builder, first, second, lanes):
+    return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), LANE_COUNT)(lanes))
+
+
+def _broadcast(builder, scalar):
+    first_lane = builder.insert_element(_VECTOR(None), scalar, ir.IntType(32)(0))
+    return _shuffle(builder, first_lane, first_lane, [0] * LANE_COUNT)
+
+
+def _define_tile(row_count, vector_count):
+    def emit(context, builder, signature, arguments):
+        output, a, b, inner_count, column_count, row_stride, inner_stride = _get_pointers(
+            context, builder, signature, arguments
+        )
+        cells = [(row, vector) for row in range(row_count) for vector in range(vector_count)]
+        sums = {cell: cgutils.alloca_once_value(builder, _VECTOR(None)) for cell in cells}
+        with cgutils.for_range(builder, inner_count) as loop:
+            column = builder.gep(a, [builder.mul(loop.index, inner_stride)])
+            for row, vector in cells:
+                scalar = builder.load(builder.gep(column, [builder.mul(row_stride, row_stride.type(row))]))
+                right = builder.load(_get_vector_pointer(builder, b, column_count, loop.index, vector), align=4)
+                product = builder.fmul(_broadcast(builder, scalar), right, flags=["contract"])
+                builder.store(
+                    builder.fadd(builder.load(sums[row, vector]), product, flags=["contract"]), sums[row, vector]
+                )
+        for cell in cells:
+            builder.store(builder.load(sums[cell]), _get_vector_pointer(builder, output, column_count, *cell), align=4)
+
+    @intrinsic
+    def multiply_tile(_, output, a, b, inner_count, column_count, row_stride, inner_stride):
+        return numba.void(output, a, b, *[numba.int64] * 4), emit
+
+    return multiply_tile
+
+
+_multiply_8x32, _multiply_8x16, _multiply_2x16 = _define_tile(8, 2), _define_tile(8, 1), _define_tile(2, 1)
+
+
+@intrinsic
+def _transpose_tile(_, output, source, row_count, column_count):
+    def emit(context, builder, signature, arguments):
+        output, source, row_count, column_count = _get_pointers(context, builder, signature, arguments)
+        rows = [builder.load(_get_vector_pointer(builder, source, column_count, row), align=4) for row in range(16)]
+        masks = [[half + lane // 2 + 16 * (lane % 2) for lane in range(16)] for half in (0, 8)]
+        for _ in range(4):  # four perfect shuffles transpose 16 rows
+            rows = [_shuffle(builder, rows[row], rows[row + 8], mask) for row in range(8) for mask in masks]
+        for row, values in enumerate(rows):
+            builder.store(values, _get_vector_pointer(builder, output, row_count, row), align=4)
+
+    return numba.void(output, source, numba.int64, numba.int64), emit
+
+
+@compile_function
+def multiply(output, a, b, row_count, inner_count, column_count, is_a_transposed):
+    """Computes `output = a @ b`. `row_count` must be even and `column_count` a multiple of LANE_COUNT."""
+    row_stride, inner_stride = (1, row_count) if is_a_transposed else (inner_count, 1)
+    row = 0
+    while row < row_count:
+        height, column = 8 if row + 8 <= row_count else 2, 0
+        while column < column_count:
+            target, left, right = output[row * column_count + column :], a[row * row_stride :], b[column:]
+            if height == 2:
+                _multiply_2x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
+            elif column + 32 <= column_count:
+                _multiply_8x32(target, left, right, inner_count, column_count, row_stride, inner_stride)
+                column += 16
+            else:
+                _multiply_8x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
+            column += 16
+        row += height
+
+
+@compile_function
+def transpose(output, source, row_count, column_count):
+    """Writes the transpose of `source`, whose two sizes must be multiples of LANE_COUNT."""
+    for row in range(0, row_count, LANE_COUNT):
+        for column in range(0, column_count, LANE_COUNT):
+            _transpose_tile(
+                output[column * row_count + row :], source[row * column_count + column :], row_count, column_count
+            )
+
+
+def _load_vectors(builder, pointer, count):
+    """Emits a loop over `count` values, and yields each vector's index, pointer and values."""
+    stride = count.type(LANE_COUNT)
+    with cgutils.for_range(builder, builder.udiv(count, stride)) as loop:
+        target = _get_vector_pointer(builder, pointer, stride, loop.index)
+        yield loop.index, target, builder.load(target, align=4)
+
+
+@intrinsic(prefer_literal=True)
+def copy_row(_, output, source, count, is_added):
+    """Copies `count` values, a multiple of LANE_COUNT, to `output`, or adds them if the constant `is_added` is true."""
+
+    def emit(context, builder, signature, arguments):
+        output, source, count, _ = _get_pointers(context, builder, signature, arguments)
+        for index, target, old in _load_vectors(builder, output, count):
+            new = builder.load(_get_vector_pointer(builder, source, count.type(LANE_COUNT), index), align=4)
+            builder.store(builder.fadd(old, new) if is_added.literal_value else new, target, align=4)
+
+    return numba.void(output, source, numba.int64, is_added), emit
+
+
+@intrinsic
+def add_and_clamp(_, row, bias, floor, count):
+    """Computes `row = max(row + bias, floor)` for `count` values, a multiple of LANE_COUNT."""
+
+    def emit(context, builder, signature, arguments):
+        row, bias, floor, count = _get_pointers(context, builder, signature, arguments)
+        bias, floor = _broadcast(builder, bias), _broadcast(builder, floor)
+        for _, target, old in _load_vectors(builder, row, count):
+            new = builder.fadd(old, bias)
+            builder.store(builder.select(builder.fcmp_ordered("<", new, floor), floor, new), target, align=4)
+
+    return numba.void(row, numba.float32, numba.float32, numba.int64), emit
+
+
+@intrinsic
+def sum_row(_, row, count):
+    """Returns the sum of `count` values, a multiple of LANE_COUNT."""
+
+    def emit(context, builder, signature, arguments):
+        row, count = _get_pointers(context, builder, signature, arguments)
+        sums = cgutils.alloca_once_value(builder, _VECTOR(None))
+        for _, _, values in _load_vectors(builder, row, count):
+            builder.store(builder.fadd(builder.load(sums), values), sums)
+        total = builder.load(sums)
+        for shift in (8, 4, 2, 1):
+            total = builder.fadd(total, _shuffle(builder, total, total, [lane ^ shift for lane in range(16)]))
+        return builder.extract_element(total, ir.IntType(32)(0))
+
+    return numba.float32(row, numba.int64), emit

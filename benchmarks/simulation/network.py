@@ -1,0 +1,95 @@
+"""Maps a `torch.nn.Sequential` to the flat parameter vector of the product and to the kernels of backprop.py."""
+
+import numpy as np
+import torch
+from torch import nn
+
+from benchmarks.simulation import backprop
+from pullpush.algorithm.kernels import BLOCK_SIZE, Floats, Indices
+
+
+def create_aligned_zeros(*shape: int) -> Floats:
+    """Returns zeros that start on a cache line; a vector load that spans two lines takes twice as long."""
+    values = np.zeros(np.prod(shape) + 16, np.float32)
+    return values[-values.ctypes.data % 64 // 4 :][: np.prod(shape)].reshape(shape)
+
+
+class Network:
+    """Trains flat copies of `module`'s parameters and BatchNorm statistics in batches of `batch_size`."""
+
+    def __init__(self, module: nn.Sequential, input_shape: tuple[int, ...], batch_size: int) -> None:
+        self.module = module.eval()
+        block_counts = [-(-parameter.numel() // BLOCK_SIZE) for parameter in module.parameters()]
+        self.block_tensors = np.repeat(np.arange(len(block_counts)), block_counts)
+        self._offsets = dict(zip(module.parameters(), BLOCK_SIZE * np.cumsum([0, *block_counts[:-1]]), strict=True))
+        self._buffers = [buffer for buffer in module.buffers() if buffer.is_floating_point()]
+        self.initial_parameters = self.flatten([parameter.detach() for parameter in module.parameters()])
+        self.initial_statistics = torch.cat([torch.zeros(0), *self._buffers]).numpy()
+
+        layers, patches, sample, statistics_offset = [], [], torch.zeros(1, *input_shape), 0
+        for child in module:
+            output = child(sample)
+            if isinstance(child, nn.Linear | nn.Conv2d):
+                shape = len(child.weight), child.weight[0].numel(), output[0, 0].numel()
+                layers.append([self._offsets[child.weight], self._offsets.get(child.bias), -1, 0, *shape, -1])
+            if isinstance(child, nn.Conv2d):
+                indices = torch.arange(1.0, sample.numel() + 1).reshape(sample.shape)
+                table = nn.functional.unfold(indices, child.kernel_size, padding=child.padding, stride=child.stride)
+                layers[-1][-1] = len(patches)
+                patches += (table.flatten().long() - 1).tolist()
+            if isinstance(child, nn.BatchNorm2d):
+                layers[-1][1:4] = self._offsets[child.bias], self._offsets[child.weight], statistics_offset
+                statistics_offset += 2 * child.num_features
+            sample = output
+        table = np.array([tuple(layer) for layer in layers], backprop.LAYER)
+        row_size = batch_size * (np.maximum(table["fan_in"], table["channel_count"]) * table["position_count"]).max()
+        workspaces = create_aligned_zeros(len(table) + 1, backprop.WORKSPACE_ROW_COUNT, row_size + 80)
+        gradients = create_aligned_zeros(2, len(self.initial_parameters))
+        self._kernel_state = table, np.array(patches, np.int64), workspaces, gradients
+        self._vectors = create_aligned_zeros(2, len(self.initial_parameters))
+
+    def flatten(self, tensors: list[torch.Tensor]) -> Floats:
+        """Concatenates one tensor per parameter, each padded to whole blocks."""
+        return np.concatenate([np.pad(tensor.numpy().ravel(), (0, -tensor.numel() % BLOCK_SIZE)) for tensor in tensors])
+
+    def load(self, parameters: Floats, statistics: Floats) -> nn.Sequential:
+        """Returns the module, in evaluation mode, holding these values."""
+        for parameter, offset in self._offsets.items():
+            parameter.data.view(-1)[:] = torch.from_numpy(parameters[offset : offset + parameter.numel()])
+        sizes = [len(buffer) for buffer in self._buffers]
+        for buffer, values in zip(
+            self._buffers, torch.from_numpy(statistics).split(sizes) if sizes else (), strict=True
+        ):
+            buffer.copy_(values)
+        return self.module
+
+    def train(
+        self,
+        shard: tuple[Floats, Indices],
+        samples: Indices,
+        parameters: Floats,
+        statistics: Floats,
+        optimizer: "Optimizer",
+        learning_rate: float,
+        *,
+        logit_offsets: Floats,
+        correction: Floats | float = 0.0,
+        is_frozen: bool = False,
+    ) -> None:
+        """Advances `parameters`, `statistics` and `optimizer` by a step for each `samples[step, batch, :]`."""
+        aligned_parameters, aligned_correction = self._vectors
+        aligned_parameters[:], aligned_correction[:] = parameters, correction
+        state = np.float32(learning_rate), np.float32(optimizer.weight_decay), optimizer.step_count, optimizer.moments
+        inputs, labels = shard[0].reshape(len(shard[0]), -1), shard[1]
+        arguments = logit_offsets, aligned_parameters, statistics, is_frozen, aligned_correction, state
+        backprop.train(self._kernel_state, inputs, labels, samples, *arguments)
+        parameters[:] = aligned_parameters
+        optimizer.step_count += len(samples)
+
+
+class Optimizer:
+    """The state of `torch.optim.SGD(momentum=0.9)`, or of `torch.optim.AdamW` if `name` is "adamw"."""
+
+    def __init__(self, name: str, weight_decay: float, parameter_count: int) -> None:
+        self.weight_decay, self.step_count = weight_decay, 0
+        self.moments = create_aligned_zeros({"sgd": 1, "adamw": 2}[name], parameter_count)

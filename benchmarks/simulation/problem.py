@@ -1,0 +1,121 @@
+"""What is trained, on which fleet, and how the result is scored."""
+
+import gzip
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import nn
+
+from pullpush.algorithm.kernels import Floats, Indices
+from pullpush.demo.data import draw_class_priors
+from pullpush.demo.tasks import TASKS, Task, create_task
+
+Shard = tuple[Floats, Indices]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    """Everything about a run except the product's `AlgorithmSettings`."""
+
+    task: str = "mixture"
+    """A built-in task, or "fashion-mnist"."""
+    fashion_directory: str = ""
+    worker_count: int = 256
+    site_count: int = 4
+    concentration: float = 0.1
+    seed: int = 0
+    round_count: int = 300
+    local_steps: int = 500
+    optimizer: str = "sgd"
+    learning_rate: float | None = None
+    """None takes the task's value, as does `weight_decay`."""
+    weight_decay: float | None = None
+    adjustment_strength: float = 0.5
+    """Of the adjusted loss; 0 is plain cross-entropy."""
+    has_stragglers: bool = True
+    """The persistent stragglers are the workers that hold most of the last two classes."""
+    deadline_factor: float = 1.1
+    """The deadline, as a multiple of the median worker's time for `local_steps`."""
+
+
+@dataclass(frozen=True)
+class Problem:
+    """The data and the initial model of a scenario."""
+
+    module: nn.Sequential
+    shards: list[Shard]
+    sites: Indices
+    held_out: Shard
+    held_out_sites: Indices
+    learning_rate: float
+    weight_decay: float
+
+    def count_classes(self) -> Indices:
+        """Returns the number of samples by [worker, class]."""
+        return np.stack([np.bincount(labels, minlength=self.module[-1].out_features) for _, labels in self.shards])
+
+    def evaluate(self, module: nn.Module) -> dict[str, float]:
+        """Returns the held-out loss and accuracies in percent."""
+        inputs, labels = self.held_out
+        with torch.no_grad():
+            logits = torch.cat([module(chunk) for chunk in torch.from_numpy(inputs).split(2048)])
+        is_correct = (logits.argmax(dim=1).numpy() == labels) * 100.0
+        class_accuracies = np.bincount(labels, is_correct) / np.bincount(labels)
+        site_accuracies = [is_correct[self.held_out_sites == site].mean() for site in np.unique(self.sites)]
+        scores = {
+            "accuracy": is_correct.mean(),
+            "loss": nn.functional.cross_entropy(logits, torch.from_numpy(labels)),
+            "mean_class_accuracy": class_accuracies.mean(),
+            "worst_class_accuracy": class_accuracies.min(),
+            "worst_site_accuracy": min(site_accuracies),
+        }
+        return {name: round(float(score), 4) for name, score in scores.items()}
+
+
+def _read_fashion_mnist(directory: Path, prefix: str) -> Shard:
+    """Returns images pooled to 14x14 and padded to 208 values, and their labels."""
+    images, labels = (
+        np.frombuffer(gzip.decompress((directory / f"{prefix}-{name}-ubyte.gz").read_bytes()), np.uint8, offset=offset)
+        for name, offset in (("images-idx3", 16), ("labels-idx1", 8))
+    )
+    pooled = images.reshape(-1, 14, 2, 14, 2).mean(axis=(2, 4)).reshape(-1, 196) / 255
+    return np.pad((pooled - 0.286) / 0.33, ((0, 0), (0, 12))).astype(np.float32), labels.astype(np.int64)
+
+
+def _create_fashion_problem(scenario: Scenario) -> Problem:
+    generator, worker_count = np.random.default_rng(scenario.seed), scenario.worker_count
+    inputs, labels = _read_fashion_mnist(Path(scenario.fashion_directory), "train")
+    held_out = _read_fashion_mnist(Path(scenario.fashion_directory), "t10k")
+    sites = np.arange(worker_count) * scenario.site_count // worker_count
+    priors = draw_class_priors(generator, sites, np.ones(worker_count, int), np.full(10, 0.1), scenario.concentration)
+    thresholds = (priors / priors.sum(axis=0)).cumsum(axis=0).T[:, :-1]
+    owners, held_out_owners = (
+        (generator.random((len(classes), 1)) >= thresholds[classes]).sum(axis=1) for classes in (labels, held_out[1])
+    )
+    torch.manual_seed(scenario.seed)
+    module = nn.Sequential(nn.Linear(208, 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 10))
+    shards = [(inputs[owners == worker], labels[owners == worker]) for worker in range(worker_count)]
+    return Problem(module, shards, sites, held_out, sites[held_out_owners], 0.01, 2e-4)
+
+
+def _create_builtin_problem(scenario: Scenario) -> Problem:
+    fleet = {name: getattr(scenario, name) for name in ("worker_count", "site_count", "seed", "concentration")}
+    task, definition = create_task(scenario.task, **fleet), TASKS[scenario.task]
+    tensors = [*map(task.get_shard, range(scenario.worker_count)), task.held_out]
+    *shards, held_out = [(inputs.numpy(), labels.numpy()) for inputs, labels in tensors]
+    rates = definition.learning_rate, definition.weight_decay
+    return Problem(task.create_model(), shards, task.sites, held_out, task.sites[task.held_out_workers], *rates)
+
+
+def create_problem(scenario: Scenario) -> Problem:
+    """Generates or reads the scenario's data."""
+    problem = (_create_fashion_problem if scenario.task == "fashion-mnist" else _create_builtin_problem)(scenario)
+    overrides = {name: getattr(scenario, name) for name in ("learning_rate", "weight_decay")}
+    return replace(problem, **{name: value for name, value in overrides.items() if value is not None})
+
+
+def get_learning_rate(scenario: Scenario, problem: Problem, round_number: int) -> float:
+    """Returns the inner learning rate of a round, counted from 1."""
+    return problem.learning_rate * Task.get_learning_rate_factor((round_number - 1) / scenario.round_count)
