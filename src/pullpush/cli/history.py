@@ -84,6 +84,11 @@ class History:
             totals["waiting"] += max(available - compute - discarded, 0.0)
         return totals
 
+    @property
+    def utilization(self) -> float:
+        """The time in local steps that reached a commit, over workers x wall-clock time."""
+        return self.machine_seconds["compute"] / (sum(self.machine_seconds.values()) or 1)
+
     @cached_property
     def worker_totals(self) -> list[WorkerTotals]:
         """By worker index."""

@@ -27,7 +27,7 @@ def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
     from pullpush.cli.overview import format_overview, read_overview
 
     with _open_run(run, timeout_seconds=5) as (client, files):
-        overview = read_overview(client, files)
+        overview, _ = read_overview(client, files)
     _print_result(as_json, overview, format_overview(overview))
 
 
@@ -75,11 +75,11 @@ def archive(
     as_json: AsJson = False,
 ) -> None:
     """Copy every committed round to a directory that the other commands can read with no server up."""
-    from pullpush.cli.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME
+    from pullpush.cli.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, RunFiles
     from pullpush.protocol.files import write_durably
 
     with _open_run(run) as (client, files), _explain_write_errors(directory):
-        if (directory / CLUSTER_FILE_NAME).exists() and not type(files).locate(directory).is_archive:
+        if (directory / CLUSTER_FILE_NAME).exists() and not RunFiles.locate(directory).is_archive:
             raise ConfigError(f"{directory} is the output directory of a run; archive into another directory")
         record = client.archive(directory)
         for source, name in ((files.cluster_file, CLUSTER_FILE_NAME), (files.evaluations_file, EVALUATIONS_FILE_NAME)):

@@ -12,6 +12,8 @@ from pullpush.client import Client
 from pullpush.errors import UnavailableError
 from pullpush.protocol.messages import RunStatus
 
+STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
+
 
 class ReplicaOverview(Struct, frozen=True):
     """One replica. `free_bytes` is None if it did not answer."""
@@ -38,8 +40,8 @@ class Overview(Struct, kw_only=True):
     left_out_workers: list[LeftOutWorker] = []
 
 
-def read_overview(client: Client, files: RunFiles) -> Overview:
-    """Asks the leader and the replicas. Servers that are down make the overview shorter, not an error."""
+def read_overview(client: Client, files: RunFiles) -> tuple[Overview, History | None]:
+    """Returns the overview and the recent rounds. Servers that are down make the result shorter, not an error."""
     sites = files.load_worker_sites()
     overview = Overview(state="archived", reason="the run had not finished", site_sizes=dict(Counter(sites)))
     if not files.is_archive:
@@ -58,7 +60,7 @@ def read_overview(client: Client, files: RunFiles) -> Overview:
     if overview.leader and overview.leader.head:
         overview.round, overview.model_hash = overview.leader.head.round, overview.leader.head.model_hash
     if overview.leader and not overview.leader.head:
-        return overview
+        return overview, None
     with contextlib.suppress(UnavailableError):
         head = client.get_head()
         overview.round, overview.model_hash, overview.committed_at = (
@@ -70,11 +72,12 @@ def read_overview(client: Client, files: RunFiles) -> Overview:
             overview.state, overview.reason = "finished", ""
         records = client.get_records(max(head.round - LEFT_OUT_WINDOW, 0), head.round)
         revoked = overview.leader.revoked if overview.leader else []
-        left_out_workers = History(records, [], sites).find_left_out_workers()
-        overview.left_out_workers = [each for each in left_out_workers if each.worker not in revoked]
+        recent = History(records, [], sites)
+        overview.left_out_workers = [each for each in recent.find_left_out_workers() if each.worker not in revoked]
         evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in records})
         overview.accuracy = evaluations[-1].accuracy if evaluations else None
-    return overview
+        return overview, recent
+    return overview, None
 
 
 def format_overview(overview: Overview) -> str:

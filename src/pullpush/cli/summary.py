@@ -32,7 +32,7 @@ def describe_record(record: Record) -> dict[str, Any]:
 
 def summarize_history(history: History) -> dict[str, Any]:
     """Returns the content of summary.json. Times run from the commit of round 0 to the last commit."""
-    head, machine_seconds = history.records[-1], history.machine_seconds
+    head = history.records[-1]
     accepted_count = sum(each.accepted_count for each in history.worker_totals)
     return {
         "rounds": head.round,
@@ -41,12 +41,12 @@ def summarize_history(history: History) -> dict[str, Any]:
         "workers": len(history.worker_sites),
         "quorum": min((record.quorum for record in history.rounds), default=head.quorum),
         "wall_seconds": sum(history.round_seconds),
-        "utilization": machine_seconds["compute"] / (sum(machine_seconds.values()) or 1),
+        "utilization": history.utilization,
         "sync_seconds_median": history.get_sync_seconds(0.5),
         "sync_seconds_p99": history.get_sync_seconds(0.99),
         "contributors_mean": accepted_count / max(len(history.rounds), 1),
         "steps_mean": sum(each.step_count for each in history.worker_totals) / max(accepted_count, 1),
-        "machine_seconds": machine_seconds,
+        "machine_seconds": history.machine_seconds,
         "sites": history.site_totals,
         "left_out_workers": msgspec.to_builtins(history.find_left_out_workers()),
     }

@@ -42,7 +42,8 @@ def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
 def convert_to_array(tensor: Tensor) -> Array:
     """Returns the tensor's values as an array, which shares the memory of a CPU tensor."""
     if tensor.dtype == torch.bfloat16:
-        return tensor.detach().view(torch.int16).numpy(force=True).view(ml_dtypes.bfloat16)
+        array: Array = tensor.detach().view(torch.int16).numpy(force=True).view(ml_dtypes.bfloat16)
+        return array
     return tensor.numpy(force=True)
 
 

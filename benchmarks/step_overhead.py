@@ -1,0 +1,102 @@
+"""Measures what `Worker` adds to a training step, with one worker on a local cluster.
+
+    OMP_NUM_THREADS=1 python -m benchmarks.step_overhead [--model mlp] [--batch-size 32]
+
+Two copies of the model take steps in turn, one plain and one under `Worker`. Because the difference of two noisy times
+is imprecise, the time inside the worker's own code (the optimizer hook and `iterate`) is also measured directly.
+"""
+
+import argparse
+import json
+import statistics
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import torch
+from torch import nn
+
+from benchmarks.resnet import create_resnet50
+from pullpush import Worker, save_model
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.config import RunSettings
+from pullpush.demo.tasks import TASKS
+from pullpush.worker.torch_tensors import (
+    convert_to_array,
+    describe_tensors,
+    get_tensors,
+    load_start,
+    store_local_model,
+)
+
+LOCAL_STEPS = 500
+WARMUP_STEP_COUNT = 4
+
+
+def measure_seconds(function: Callable[[], object]) -> float:
+    start = time.perf_counter()
+    function()
+    return time.perf_counter() - start
+
+
+def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor, step_count: int) -> dict[str, float]:
+    models = [create_model(), create_model()]
+    optimizers = [torch.optim.SGD(each.parameters(), lr=1e-3, momentum=0.9, weight_decay=1e-4) for each in models]
+    labels = torch.randint(10, (len(inputs),))
+
+    def train_step(index: int) -> None:
+        optimizers[index].zero_grad()
+        nn.functional.cross_entropy(models[index](inputs), labels).backward()
+        optimizers[index].step()
+
+    run, tensors = RunSettings(rounds=1, local_steps=LOCAL_STEPS, deadline_seconds=1e5), get_tensors(models[1])
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster.create(Path(directory), run, worker_count=1) as cluster,
+    ):
+        arrays = {name: convert_to_array(tensor) for name, tensor in tensors.items()}
+        save_model(cluster.initial_model_path, arrays, describe_tensors(tensors))
+        cluster.start()
+        hook_times: list[float] = []
+        optimizers[1].register_step_post_hook(lambda *_: hook_times.append(time.perf_counter()))
+        with Worker(models[1], optimizers[1], cluster.config.path, index=0) as worker:
+            optimizers[1].register_step_post_hook(lambda *_: hook_times.append(time.perf_counter()))
+            batches, rows = worker.iterate([None]), []
+            for _ in range(WARMUP_STEP_COUNT + step_count):
+                plain = measure_seconds(lambda: train_step(0))
+                iterating = measure_seconds(lambda: next(batches))
+                stepping = measure_seconds(lambda: train_step(1))
+                rows.append((plain, iterating + stepping, iterating + hook_times[-1] - hook_times[-2]))
+            copying = sum(
+                measure_seconds(lambda copy=copy: copy(models[1], worker.array_worker))
+                for copy in (store_local_model, load_start)
+            )
+    plain_times, worker_times, own_times = zip(*rows[WARMUP_STEP_COUNT:], strict=True)
+    plain_seconds, own_seconds = statistics.median(plain_times), statistics.fmean(own_times) + copying / LOCAL_STEPS
+    return {
+        "plain_step_seconds": plain_seconds,
+        "worker_step_seconds": statistics.median(worker_times),
+        "end_to_end_overhead": statistics.median(map(float.__truediv__, worker_times, plain_times)) - 1,
+        "copy_seconds_per_round": copying,
+        "own_seconds_per_step": own_seconds,
+        "overhead": own_seconds / plain_seconds,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--model", choices=["resnet50", "mlp"], default="resnet50")
+    parser.add_argument("--batch-size", type=int, default=16)
+    parser.add_argument("--steps", type=int, default=24, help=f"at most {LOCAL_STEPS - WARMUP_STEP_COUNT}")
+    arguments = parser.parse_args()
+    create_model, shape = {
+        "resnet50": (create_resnet50, (3, 224, 224)),
+        "mlp": (lambda: TASKS["mlp"].create_layers(20), (32,)),
+    }[arguments.model]
+    result = measure_overhead(create_model, torch.randn(arguments.batch_size, *shape), arguments.steps)
+    print(json.dumps(vars(arguments) | {name: float(f"{value:.4g}") for name, value in result.items()}))
+
+
+if __name__ == "__main__":
+    main()

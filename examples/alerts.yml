@@ -1,0 +1,42 @@
+# Prometheus alert rules for `pullpush metrics`, scraped as job "pullpush". docs/operations.md says what to do for each.
+groups:
+  - name: pullpush
+    rules:
+      - alert: PullPushExporterDown
+        expr: up{job="pullpush"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The exporter does not answer, so the other alerts cannot fire."}
+      - alert: PullPushRunFailed
+        expr: pullpush_state{state="failed"} == 1
+        labels: {severity: critical}
+        annotations: {summary: "The run has failed. `pullpush status` gives the reason."}
+      - alert: PullPushNoLeader
+        expr: pullpush_state{state="no-leader"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No coordinator leads the run."}
+      - alert: PullPushNoCommit
+        expr: time() - pullpush_last_commit_timestamp_seconds > 600 unless on(instance) pullpush_state{state="finished"} == 1
+        labels: {severity: critical}
+        annotations: {summary: "No round has committed for ten minutes. `pullpush status` says what it waits for."}
+      - alert: PullPushReplicaUnhealthy
+        expr: pullpush_replica_healthy == 0 unless on(instance) pullpush_state{state="finished"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} is down, behind or cannot write."}
+      - alert: PullPushDiskFilling
+        expr: predict_linear(pullpush_replica_free_bytes[30m], 2 * 3600) < 0 unless on(instance) pullpush_state{state="finished"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.server }} fills within two hours."}
+      - alert: PullPushShardsLeftOut
+        expr: pullpush_left_out_workers > 0 unless on(instance) pullpush_state{state="finished"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The model is not learning from {{ $value }} workers in site {{ $labels.site }}."}
+      - alert: PullPushLowUtilization
+        expr: pullpush_utilization < 0.7 unless on(instance) pullpush_state{state="finished"} == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Less than 70% of the fleet's time reaches a commit."}

@@ -1,0 +1,87 @@
+"""An ordinary PyTorch training script. The three lines marked `changed` make it one worker of a run.
+
+    pullpush run --workers 8 --rounds 20 --local-steps 100 -- python examples/fashion_mnist.py DATA_DIRECTORY
+
+DATA_DIRECTORY holds the four gzipped IDX files of Fashion-MNIST (Zalando Research, MIT license). Debian's package
+dataset-fashion-mnist installs them in /usr/share/datasets/fashion-mnist.
+"""
+
+import argparse
+import gzip
+import os
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+
+import pullpush
+
+
+def load_split(directory, split):
+    images = np.frombuffer(gzip.decompress((directory / f"{split}-images-idx3-ubyte.gz").read_bytes()), np.uint8)
+    labels = np.frombuffer(gzip.decompress((directory / f"{split}-labels-idx1-ubyte.gz").read_bytes()), np.uint8)
+    return images[16:].reshape(-1, 1, 28, 28), labels[8:]
+
+
+def create_dataset(images, labels):
+    return TensorDataset(torch.tensor(images) / 128 - 0.5, torch.tensor(labels).long())
+
+
+def select_shard(labels, rank, world_size):
+    """Stands in for a machine's own data: each class is split unevenly over the ranks."""
+    generator = np.random.default_rng(0)
+    owners = np.empty(len(labels), int)
+    for label in range(10):
+        shares = generator.dirichlet([0.5] * world_size)
+        owners[labels == label] = generator.choice(world_size, np.sum(labels == label), p=shares)
+    return owners == rank
+
+
+def create_model():
+    return nn.Sequential(
+        nn.Conv2d(1, 16, 5, stride=2, padding=2, bias=False),
+        nn.BatchNorm2d(16),
+        nn.ReLU(),
+        nn.Conv2d(16, 32, 3, stride=2, padding=1, bias=False),
+        nn.BatchNorm2d(32),
+        nn.ReLU(),
+        nn.Flatten(),
+        nn.Linear(32 * 7 * 7, 64),
+        nn.ReLU(),
+        nn.Linear(64, 10),
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("data_directory", type=Path)
+    arguments = parser.parse_args()
+    rank, world_size = int(os.environ.get("RANK", 0)), int(os.environ.get("WORLD_SIZE", 1))
+
+    images, labels = load_split(arguments.data_directory, "train")
+    shard = select_shard(labels, rank, world_size)
+    loader = DataLoader(create_dataset(images[shard], labels[shard]), batch_size=32, shuffle=True, drop_last=True)
+
+    model = create_model()
+    criterion = nn.CrossEntropyLoss()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.02, momentum=0.9, weight_decay=1e-4)
+    schedule_length = pullpush.load_worker_config("cluster.toml").run.rounds  # changed
+    scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, T_max=schedule_length)
+
+    with pullpush.Worker(model, optimizer, "cluster.toml", scheduler=scheduler) as worker:  # changed
+        for images, labels in worker.iterate(loader):  # changed
+            optimizer.zero_grad()
+            criterion(model(images), labels).backward()
+            optimizer.step()
+
+    if rank == 0:
+        images, labels = create_dataset(*load_split(arguments.data_directory, "t10k")).tensors
+        with torch.no_grad():
+            accuracy = (model.eval()(images).argmax(1) == labels).float().mean()
+        print(f"test accuracy {accuracy:.2%}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,47 @@
+"""One self-contained HTML page about a run. It has no script and loads nothing."""
+
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import jinja2
+
+from pullpush.cli.charts import draw_charts
+from pullpush.cli.history import History, describe_left_out_workers
+from pullpush.cli.run_files import RunFiles
+from pullpush.cli.summary import summarize_history
+from pullpush.client import Client
+from pullpush.protocol.files import write_durably
+
+
+def write_report(client: Client, files: RunFiles, path: Path) -> dict[str, Any]:
+    """Writes the page for the rounds committed so far, and returns their summary."""
+    history = History.read(client, files.load_worker_sites())
+    write_durably(path, [render_report(history, files).encode()])
+    return summarize_history(history)
+
+
+def render_report(history: History, files: RunFiles) -> str:
+    """Returns the page."""
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
+    )
+    environment.filters |= {"percent": "{:.1%}".format, "duration": _format_duration}
+    evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in history.records})
+    return environment.get_template("report.html.jinja").render(
+        history=history,
+        manifest=history.records[0].manifest,
+        summary=summarize_history(history),
+        last_commit_time=datetime.fromtimestamp(history.records[-1].committed_at, UTC),
+        evaluation=evaluations[-1] if evaluations else None,
+        charts=draw_charts(history, evaluations),
+        warnings=describe_left_out_workers(history.find_left_out_workers()),
+    )
+
+
+def _format_duration(seconds: float | None) -> str:
+    if seconds is None:
+        return "n/a"
+    if seconds < 1:
+        return f"{seconds * 1000:.0f} ms"
+    return f"{seconds:.1f} s" if seconds < 100 else str(timedelta(seconds=round(seconds)))

@@ -1,0 +1,68 @@
+"""The stream of batches restarts the loader, and does not replay it for a restarted worker."""
+
+import itertools
+
+import pytest
+import torch
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
+
+from pullpush.errors import ConfigError
+from pullpush.worker.torch_batches import repeat_batches
+
+VALUES = list(range(200))
+
+
+class ShuffledStream(IterableDataset):
+    def __iter__(self):
+        return iter(torch.randperm(200).tolist())
+
+
+def take_values(loader, past_step_count, batch_count):
+    batches = itertools.islice(repeat_batches(loader, 0, past_step_count), batch_count)
+    return [value for batch in batches for value in torch.as_tensor(batch).tolist()]
+
+
+@pytest.mark.parametrize(
+    "create_loader",
+    [
+        lambda: DataLoader(VALUES, 10, shuffle=True),
+        lambda: DataLoader(VALUES, 10, shuffle=True, generator=torch.Generator().manual_seed(1)),
+        lambda: DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)),
+        lambda: DataLoader(VALUES, batch_sampler=BatchSampler(DistributedSampler(VALUES, 1, 0), 10, False)),
+        lambda: DataLoader(ShuffledStream(), 10),
+    ],
+)
+def test_shuffled_loader_gets_a_new_order_in_each_epoch_and_after_each_restart(create_loader):
+    orders = []
+    for past_step_count in (0, 5, 10):
+        torch.manual_seed(0)
+        values = take_values(create_loader(), past_step_count, batch_count=40)
+        orders += [tuple(values[:200]), tuple(values[200:])]
+    assert len(set(orders)) == 6
+    assert all(sorted(order) == VALUES for order in orders)
+
+
+@pytest.mark.parametrize(
+    "loader",
+    [
+        DataLoader(VALUES, 10),
+        DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0, shuffle=False)),
+        torch.arange(200).split(10),
+    ],
+)
+def test_ordered_loader_continues_at_its_position(loader):
+    assert take_values(loader, past_step_count=25, batch_count=20) == VALUES[50:] + VALUES[:50]
+
+
+def test_first_start_keeps_the_seed_of_the_script():
+    torch.manual_seed(0)
+    expected = torch.cat(list(DataLoader(VALUES, 10, shuffle=True))).tolist()
+    torch.manual_seed(0)
+    assert take_values(DataLoader(VALUES, 10, shuffle=True), 0, batch_count=20) == expected
+
+
+@pytest.mark.parametrize("past_step_count", [0, 7])
+def test_loader_without_batches_is_an_error(past_step_count):
+    for loader in ([], DataLoader(VALUES, 500, drop_last=True), iter([[1], [2]])):
+        with pytest.raises(ConfigError, match="gave no batch"):
+            take_values(loader, past_step_count, batch_count=5)

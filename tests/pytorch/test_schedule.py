@@ -1,0 +1,167 @@
+"""The learning rate is a function of the committed round, whatever the loop does with its scheduler."""
+
+import io
+import itertools
+
+import pytest
+import torch
+from torch.optim import lr_scheduler as schedulers
+
+from pullpush import Worker
+from pullpush.errors import ConfigError
+from pullpush.worker.torch_schedule import Schedule, check_scheduler
+from tests.pytorch.training import (
+    PLAIN_AVERAGE,
+    create_batches,
+    create_classifier,
+    read_state_dict,
+    start_cluster,
+    take_step,
+)
+
+SCHEDULERS = {
+    "cosine": lambda optimizer: schedulers.CosineAnnealingLR(optimizer, 50),
+    "one-cycle": lambda optimizer: schedulers.OneCycleLR(optimizer, 0.1, total_steps=50),
+    "multi-step": lambda optimizer: schedulers.MultiStepLR(optimizer, [2, 7, 30]),
+    "lambda": lambda optimizer: schedulers.LambdaLR(optimizer, lambda position: 1 / (1 + position)),
+    "warm-restarts": lambda optimizer: schedulers.CosineAnnealingWarmRestarts(optimizer, 3, 2),
+    "sequential": lambda optimizer: schedulers.SequentialLR(
+        optimizer, [schedulers.LinearLR(optimizer, total_iters=3), schedulers.ExponentialLR(optimizer, 0.9)], [3]
+    ),
+    "chained": lambda optimizer: schedulers.ChainedScheduler(
+        [schedulers.LinearLR(optimizer, total_iters=3), schedulers.ExponentialLR(optimizer, 0.9)]
+    ),
+}
+
+
+def create_optimizer(model=None):
+    model = model or create_classifier()
+    groups = [{"params": model[:2].parameters()}, {"params": model[2:].parameters(), "lr": 0.01}]
+    return torch.optim.SGD(groups, lr=0.05, momentum=0.9)
+
+
+def get_options(optimizer):
+    return [(group["lr"], group["momentum"]) for group in optimizer.param_groups]
+
+
+def list_expected_options(name):
+    optimizer = create_optimizer()
+    scheduler, options = SCHEDULERS[name](optimizer), []
+    for _ in range(50):
+        options.append(get_options(optimizer))
+        optimizer.step()
+        scheduler.step()
+    return options
+
+
+@pytest.mark.parametrize("name", SCHEDULERS)
+@pytest.mark.parametrize("unit", ["round", "step"])
+def test_rates_follow_partial_repeated_and_missed_rounds(name, unit):
+    expected, optimizer = list_expected_options(name), create_optimizer()
+    scheduler = SCHEDULERS[name](optimizer)
+    schedule = Schedule(optimizer, scheduler, unit, rounds=10, local_steps=5)
+    for schedule_round, step_count in [(0, 5), (0, 2), (1, 3), (1, 5), (2, 5), (7, 5), (9, 5)]:
+        schedule.begin_round(schedule_round)
+        for step in range(step_count):
+            schedule.begin_step(schedule_round, step)
+            assert get_options(optimizer) == expected[5 * schedule_round + step if unit == "step" else schedule_round]
+            optimizer.step()
+            scheduler.step()
+            assert not schedule.infer_unit()
+
+
+def test_function_of_the_round_scales_each_group():
+    optimizer = create_optimizer()
+    schedule = Schedule(optimizer, lambda schedule_round: schedule_round / 4, None, rounds=10, local_steps=5)
+    for schedule_round, rates in [(0, [0, 0]), (2, [0.025, 0.005])]:
+        schedule.begin_round(schedule_round)
+        assert [group["lr"] for group in optimizer.param_groups] == rates
+
+
+def test_scheduler_as_long_as_all_steps_counts_steps_without_a_call():
+    optimizer = create_optimizer()
+    Schedule(optimizer, SCHEDULERS["one-cycle"](optimizer), None, rounds=10, local_steps=5).begin_round(4)
+    assert get_options(optimizer) == list_expected_options("one-cycle")[20]
+
+
+def infer_from_calls(call_counts):
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["lambda"](optimizer)
+    schedule = Schedule(optimizer, scheduler, None, rounds=10, local_steps=5)
+    changes = []
+    for call_count in call_counts:
+        for _ in range(call_count):
+            scheduler.step()
+        changes.append(schedule.infer_unit())
+    return changes
+
+
+@pytest.mark.parametrize("call_counts", [[0, 0, 0, 1], [4] * 10, [1] + [0] * 10], ids=["epoch", "micro-batch", "once"])
+def test_loop_that_steps_the_scheduler_in_another_unit_is_refused(call_counts):
+    with pytest.raises(ConfigError, match="scheduler_unit"):
+        infer_from_calls(call_counts)
+
+
+def test_calls_for_steps_that_a_scaler_skipped_are_accepted():
+    assert infer_from_calls([12, 2, 1, 3] + [1, 2] * 20) == [True] + [False] * 43
+
+
+def test_scheduler_can_be_saved_and_is_given_back():
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["cosine"](optimizer)
+    schedule = Schedule(optimizer, scheduler, None, rounds=10, local_steps=2)
+    schedule.begin_round(3)
+    torch.save(scheduler.state_dict(), file := io.BytesIO())
+    assert torch.load(io.BytesIO(file.getvalue()), weights_only=True)["last_epoch"] == 3
+    schedule.close()
+    scheduler.step()
+    assert (type(scheduler), scheduler.last_epoch) == (schedulers.CosineAnnealingLR, 4)
+
+
+@pytest.mark.parametrize(
+    ("create_arguments", "message"),
+    [
+        (lambda optimizer: (schedulers.ReduceLROnPlateau(optimizer), None), "local metric"),
+        (lambda optimizer: (SCHEDULERS["cosine"](create_optimizer()), None), "another optimizer"),
+        (lambda optimizer: (SCHEDULERS["cosine"](optimizer) and None, None), "pass it as scheduler="),
+        (lambda optimizer: ("cosine", None), "scheduler is a str"),
+        (lambda optimizer: (None, "epoch"), "scheduler_unit = 'epoch'"),
+    ],
+)
+def test_unusable_scheduler_is_refused(create_arguments, message):
+    optimizer = create_optimizer()
+    with pytest.raises(ConfigError, match=message):
+        check_scheduler(optimizer, *create_arguments(optimizer))
+
+
+@pytest.mark.parametrize("loop_steps_scheduler", [False, True])
+def test_restarted_worker_continues_the_schedule(tmp_path, loop_steps_scheduler):
+    def train(last_round):
+        model = create_classifier()
+        optimizer = create_optimizer(model)
+        scheduler, options = SCHEDULERS["sequential"](optimizer), {}
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
+            for batch in worker.iterate(create_batches(0, count=1)):
+                if worker.round.number > last_round:
+                    break
+                options[worker.round.schedule_round, worker.step_count] = get_options(optimizer)
+                take_step(model, optimizer, batch)
+                if loop_steps_scheduler:
+                    scheduler.step()
+        return options
+
+    with start_cluster(tmp_path, create_classifier(), rounds=6, local_steps=3, algorithm=PLAIN_AVERAGE) as cluster:
+        options = train(last_round=4) | train(last_round=6)
+        committed = read_state_dict(cluster)
+
+    expected, reference = list_expected_options("sequential"), create_classifier()
+    optimizer = create_optimizer(reference)
+    for schedule_round, step in itertools.product(range(6), range(3)):
+        step_options = expected[3 * schedule_round + step if loop_steps_scheduler else schedule_round]
+        assert options[schedule_round, step] == step_options
+        if (schedule_round, step) == (4, 0):
+            optimizer.state.clear()
+        for group, (learning_rate, _) in zip(optimizer.param_groups, step_options, strict=True):
+            group["lr"] = learning_rate
+        take_step(reference, optimizer, create_batches(0, count=1)[0])
+    torch.testing.assert_close(committed, reference.state_dict(), atol=1e-4, rtol=1e-4)

@@ -1,0 +1,192 @@
+"""Ordinary training loops work unchanged under `Worker`."""
+
+import itertools
+
+import msgspec
+import psutil
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+
+from pullpush import Worker
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.errors import RunFailedError
+from tests.pytorch.training import (
+    PLAIN_AVERAGE,
+    create_batches,
+    create_classifier,
+    create_samples,
+    measure_accuracy,
+    read_records,
+    read_state_dict,
+    run_workers,
+    start_cluster,
+    take_step,
+)
+
+
+def train_with_accumulation(model, optimizer, scheduler, batches):
+    for batch_index, (inputs, labels) in enumerate(batches):
+        (nn.functional.cross_entropy(model(inputs), labels) / 3).backward()
+        if batch_index % 3 == 2:
+            nn.utils.clip_grad_norm_(model.parameters(), 0.5)
+            optimizer.step()
+            scheduler.step()
+            optimizer.zero_grad()
+
+
+def test_one_worker_equals_ordinary_training_with_adamw_groups_accumulation_and_clipping(tmp_path):
+    def create_training():
+        model = create_classifier()
+        groups = [{"params": [model[0].weight, model[3].weight]}, {"params": model[1].parameters(), "weight_decay": 0}]
+        optimizer = torch.optim.AdamW([*groups, {"params": [model[3].bias], "lr": 0}], lr=0.01)
+        return model, optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min(step / 5, 0.9**step))
+
+    reference, optimizer, scheduler = create_training()
+    train_with_accumulation(reference, optimizer, scheduler, itertools.islice(itertools.cycle(create_batches(0)), 60))
+    model, optimizer, scheduler = create_training()
+    with start_cluster(tmp_path, model, rounds=4, local_steps=5, algorithm=PLAIN_AVERAGE) as cluster:
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
+            train_with_accumulation(model, optimizer, scheduler, worker.iterate(create_batches(0)))
+            assert list(worker.iterate(create_batches(0))) == []
+        torch.testing.assert_close(read_state_dict(cluster), reference.state_dict(), atol=1e-5, rtol=1e-4)
+
+
+def test_drift_correction_uses_the_learning_rate_of_each_group(tmp_path):
+    """With constant gradients, one round at gain 1 gives each worker exactly the mean gradient in the next."""
+    algorithm = msgspec.structs.replace(PLAIN_AVERAGE, drift_gain=1.0)
+    gradients, rates = [1.0, 5.0], [0.1, 0.01, 0.0]
+
+    def create_model():
+        return nn.ParameterList(torch.zeros(3) for _ in rates)
+
+    def train(index):
+        model, updates = create_model(), []
+        optimizer = torch.optim.SGD([{"params": [each], "lr": rate} for each, rate in zip(model, rates, strict=True)])
+
+        def record_update(worker):
+            update = worker.parameters - worker.start
+            updates.append([worker.layout.get_view(spec, update).mean() for spec in worker.layout.specs])
+
+        options = {"scheduler": lambda schedule_round: 0.5**schedule_round, "on_round_end": record_update}
+        with Worker(model, optimizer, cluster.config.path, index=index, **options) as worker:
+            for _ in worker.iterate([None]):
+                optimizer.zero_grad()
+                (gradients[index] * sum(each.sum() for each in model)).backward()
+                optimizer.step()
+        return updates
+
+    with start_cluster(
+        tmp_path, create_model(), worker_count=2, rounds=2, local_steps=301, algorithm=algorithm
+    ) as cluster:
+        for gradient, (first, second) in zip(gradients, run_workers(train, 2), strict=True):
+            assert first == pytest.approx([-301 * rate * gradient for rate in rates], rel=1e-3)
+            assert second == pytest.approx([-301 * rate / 2 * 3.0 for rate in rates], rel=1e-3)
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+def test_steps_that_a_scaler_skips_are_not_counted(tmp_path, is_fused):
+    model, batch_count, skipped_count = create_classifier(), 0, 0
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.02, fused=is_fused)
+    scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.02, total_steps=60)
+    scaler = torch.amp.GradScaler("cpu", init_scale=2.0**28, growth_interval=4)
+    with start_cluster(tmp_path, model, rounds=3, local_steps=20, algorithm=PLAIN_AVERAGE) as cluster:
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
+            for inputs, labels in worker.iterate(create_batches(0)):
+                optimizer.zero_grad()
+                with torch.autocast("cpu", torch.float16):
+                    loss = nn.functional.cross_entropy(model(inputs), labels)
+                scale = scaler.get_scale()
+                scaler.scale(loss).backward()
+                scaler.step(optimizer)
+                scaler.update()
+                scheduler.step()
+                batch_count += 1
+                skipped_count += scaler.get_scale() < scale
+        assert [record.sealed[0].steps for record in read_records(cluster)] == [20, 20, 20]
+        assert measure_accuracy(read_state_dict(cluster)) > 0.95
+    assert skipped_count > 10
+    assert batch_count - skipped_count == optimizer.state[model[0].weight]["step"] == 60
+
+
+def test_loop_that_never_steps_fails_instead_of_hanging(tmp_path):
+    model = create_classifier()
+    with (
+        start_cluster(tmp_path, model, rounds=1, local_steps=5) as cluster,
+        Worker(model, torch.optim.SGD(model.parameters()), cluster.config.path, index=0) as worker,
+        pytest.raises(RunFailedError, match="no optimizer step in 4096 batches"),
+    ):
+        list(worker.iterate([None]))
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("inf"), 1e38])
+def test_diverged_worker_is_left_out_and_recovers_with_a_fresh_optimizer_state(tmp_path, value):
+    def train(index):
+        model, has_diverged = create_classifier(), False
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.02, momentum=0.9)
+        with Worker(model, optimizer, cluster.config.path, index=index) as worker:
+            for batch in worker.iterate(create_batches(index)):
+                take_step(model, optimizer, batch)
+                if (index, worker.round.number, has_diverged) == (0, 2, False):
+                    has_diverged = True
+                    optimizer.state[model[3].weight]["momentum_buffer"][0, 0] = value
+        return model.state_dict()
+
+    options = {"worker_count": 3, "quorum": 2, "rounds": 12, "local_steps": 8, "deadline_seconds": 60}
+    with start_cluster(tmp_path, create_classifier(), **options) as cluster:
+        results = run_workers(train, 3)
+        committed, records = read_state_dict(cluster), read_records(cluster)
+    assert all(len(record.contributors) >= 2 for record in records)
+    assert any(0 in record.contributors for record in records[2:])
+    assert measure_accuracy(committed) > 0.95
+    for result in results:
+        torch.testing.assert_close(result, committed, atol=0, rtol=0)
+
+
+class SocketCountingDataset(TensorDataset):
+    def __getitem__(self, index):
+        return *super().__getitem__(index), len(list_connections(psutil.Process(), self.ports))
+
+
+def list_connections(process, ports):
+    return [each for each in process.net_connections("tcp") if each.raddr and each.raddr.port in ports]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork", "ignore:This DataLoader will create")
+@pytest.mark.parametrize("persistent_workers", [False, True])
+def test_loader_processes_hold_no_connection_and_the_worker_never_listens(tmp_path, persistent_workers):
+    model, dataset = create_classifier(), SocketCountingDataset(*create_samples(0, count=32))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
+    loader = DataLoader(dataset, 8, shuffle=True, num_workers=2, persistent_workers=persistent_workers)
+
+    def list_listeners():
+        return {each.laddr for each in psutil.Process().net_connections("tcp") if each.status == psutil.CONN_LISTEN}
+
+    listeners = list_listeners()
+    with start_cluster(tmp_path, model, rounds=3, local_steps=5) as cluster:
+        dataset.ports = {server.port for server in cluster.config.servers.values()}
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for inputs, labels, connection_counts in worker.iterate(loader):
+                assert not connection_counts.any()
+                assert list_listeners() <= listeners
+                take_step(model, optimizer, (inputs, labels))
+            assert list_connections(psutil.Process(), dataset.ports)
+        assert [record.sealed[0].steps for record in read_records(cluster)] == [5, 5, 5]
+
+
+def test_workers_with_unequal_shards_all_end_with_the_committed_model(tmp_path):
+    def train(index):
+        model = create_classifier()
+        optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
+        with Worker(model, optimizer, cluster.config.path, index=index) as worker:
+            for batch in worker.iterate(create_batches(index, count=[1, 3, 7, 100][index])):
+                take_step(model, optimizer, batch)
+        return model.state_dict()
+
+    options = {"worker_count": 4, "site_count": 2, "algorithm": AlgorithmSettings(outer_momentum=0.5)}
+    with start_cluster(tmp_path, create_classifier(), rounds=8, local_steps=10, **options) as cluster:
+        results, committed = run_workers(train, 4), read_state_dict(cluster)
+    assert measure_accuracy(committed) > 0.95
+    for result in results:
+        torch.testing.assert_close(result, committed, atol=0, rtol=0)
