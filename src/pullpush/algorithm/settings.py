@@ -17,7 +17,7 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     byzantine_fraction: Annotated[float, Meta(ge=0, le=0.25)] = 0.1
 
     # Outer step
-    outer_rate: Annotated[float, Meta(gt=0, le=10)] = 1.0
+    outer_rate: Annotated[float, Meta(gt=0, le=10)] = 1.3
     outer_momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
 
     # Consensus step
@@ -25,6 +25,10 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     push: Fraction = 0.05
     drift_gain: Fraction = 0.3
     drift_decay: Fraction = 0.97
+
+    # Local training
+    freeze_batch_norm_at: Fraction = 0.2
+    """Progress from which BatchNorm layers train on their committed statistics; 1 means never."""
 
     # Encoding
     upload_bits: Bits = 4
@@ -39,6 +43,10 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def is_coordinate_wise(self) -> bool:
         """Whether the rule needs every worker's value of a coordinate in one process."""
         return self.rule in ("median", "trimmed_mean")
+
+    def is_batch_norm_frozen(self, progress: float) -> bool:
+        """Whether BatchNorm layers run in evaluation mode in a round that starts at `progress` (0 to 1)."""
+        return progress >= self.freeze_batch_norm_at
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""

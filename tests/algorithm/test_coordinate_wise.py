@@ -1,0 +1,33 @@
+import ml_dtypes
+import numpy as np
+import pytest
+
+from pullpush.algorithm.coordinate_wise import aggregate_buffer, compute_trimmed_mean
+
+
+@pytest.mark.parametrize("row_count", [1, 2, 9, 10])
+def test_trimmed_mean_matches_its_definition_across_chunks(row_count):
+    rows = np.random.default_rng(0).standard_normal((row_count, 140_000), np.float32)
+    trim_count = row_count // 4
+    expected = np.sort(rows, axis=0)[trim_count : row_count - trim_count].mean(axis=0)
+    np.testing.assert_allclose(compute_trimmed_mean(rows, trim_count), expected, atol=1e-6)
+    np.testing.assert_allclose(compute_trimmed_mean(rows, row_count), np.median(rows, axis=0), atol=1e-6)
+
+
+def test_trimmed_mean_drops_extreme_rows_and_keeps_its_input():
+    rows = np.array([[1e30], [1], [2], [3], [-1e30]], np.float32)
+    assert compute_trimmed_mean(rows, 1) == [2]
+    assert rows[0, 0] == np.float32(1e30)
+
+
+@pytest.mark.parametrize("dtype", [np.float64, np.float32, np.float16, ml_dtypes.bfloat16, np.int64, np.uint8, bool])
+def test_buffer_on_which_a_majority_agrees_is_exact(dtype):
+    value = np.array([1.1, 0, 113]).astype(dtype)
+    rows = np.stack([np.zeros_like(value), value, value, np.full_like(value, 127), value])
+    result = aggregate_buffer(rows)
+    assert result.dtype == dtype
+    assert result.tobytes() == value.tobytes()
+
+
+def test_large_integer_buffer_is_not_rounded():
+    assert aggregate_buffer(np.array([[2**60 + 1], [2**60 + 3], [0]])) == [2**60 + 1]
