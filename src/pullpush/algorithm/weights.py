@@ -4,14 +4,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from pullpush.algorithm.group_filter import filter_groups
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
-CLIP_FACTOR = 1.5
-TENSOR_CLIP_FACTOR = 4.0
-HISTORY_DECAY = 0.98
-EIGENVALUE_THRESHOLD = 6.0
+CLIP_FACTOR = 1.25
+MEDIAN_CLIP_FACTOR = 4.0
+TENSOR_CLIP_FACTOR = 2.0
+TENSOR_CLIP_SLACK = 0.05
+HISTORY_DECAYS = (0.98, 0.8)
+MIN_TRUST = 0.02
+GAMMA = 1.0
 
 
 @dataclass(frozen=True)
@@ -29,36 +33,39 @@ class Weighing:
 
 
 def create_history(worker_count: int) -> Floats:
-    """Returns the filter's state before round 1."""
-    return np.zeros((worker_count, SKETCH_SIZE), np.float32)
+    """Returns the filter's state before round 1: each worker's decayed sums of deviations, one per decay."""
+    return np.zeros((worker_count, len(HISTORY_DECAYS), SKETCH_SIZE), np.float32)
 
 
-def _center_gram(gram: Doubles, weights: Doubles) -> Doubles:
-    row = gram @ weights
-    centered: Doubles = gram - row[:, None] - row[None] + weights @ row
-    return centered
+def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
+    return np.divide(limits, norms, out=np.ones_like(norms), where=norms > limits)
 
 
-def _filter_spectral(rows: Doubles, weights: Doubles, byzantine_count: int, min_nonzero_count: int) -> Doubles:
-    """Down-weights along the top eigenvector until it stops standing out or mass 2f is gone."""
-    gram = rows @ rows.T
-    best, best_value, min_mass = weights, np.inf, weights.sum() - 2 * byzantine_count
-    while weights.sum() >= min_mass and np.count_nonzero(weights) >= min_nonzero_count:
-        shares = weights / weights.sum()
-        centered = _center_gram(gram, shares)
-        values, vectors = np.linalg.eigh(centered * np.sqrt(np.outer(shares, shares)))
-        if values[-1] <= EIGENVALUE_THRESHOLD * max(values[-min(max(byzantine_count, 2), len(values))], 1e-30):
-            return weights
-        if values[-1] < best_value:
-            best, best_value = weights, values[-1]
-        scores = (centered @ (np.sqrt(shares) * vectors[:, -1])) ** 2 * (weights > 0)
-        weights = weights * (1 - scores / scores.max())
-    return best
+def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, Doubles]:
+    """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
+    norms, tensor_norms = np.sqrt(squared_norms.sum(axis=1)), np.sqrt(squared_norms)
+    # The largest norm that an honest worker is certain to reach or exceed.
+    rank = -1 - min(max(byzantine_count, 1), (len(norms) - 1) // 2)
+    limit = min(CLIP_FACTOR * np.sort(norms)[rank], MEDIAN_CLIP_FACTOR * np.median(norms))
+    tensor_limits = TENSOR_CLIP_FACTOR * np.sort(tensor_norms, axis=0)[rank]
+    # The sketch cannot follow a factor on one tensor, so all but a slack of a tensor's excess scales the whole update.
+    factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
+    factors = np.minimum(factors, _get_clip_factors(norms, limit))
+    return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _get_clip_factors(norms: Doubles, factor: float) -> Doubles:
-    limit = factor * np.median(norms, axis=0)
-    return np.divide(limit, norms, out=np.ones_like(norms), where=norms > limit)
+def _filter(sketches: Doubles, histories: Floats, group_size: int) -> tuple[Doubles, Floats]:
+    """Returns each contribution's trust, and its `histories` advanced by one round."""
+    centered = sketches - sketches.mean(axis=0)
+    radius = np.median(np.linalg.norm(centered, axis=1)) or 1.0
+    deviations = (centered / radius).astype(np.float32)
+    gains = np.array([radius ** (1 - GAMMA)] + [1] * (len(HISTORY_DECAYS) - 1), np.float32)[:, None]
+    histories = histories * np.array(HISTORY_DECAYS, np.float32)[:, None] + gains * deviations[:, None]
+    trust = np.ones(len(sketches))
+    for rows in (*histories.swapaxes(0, 1), deviations):
+        trust = filter_groups(rows, trust, group_size)
+    histories -= gains * ((trust / trust.sum()).astype(np.float32) @ deviations)
+    return trust, histories
 
 
 def compute_weights(
@@ -78,20 +85,18 @@ def compute_weights(
     operator's relative sizes. `step_fractions`, steps taken over H, come from the workers and may be lies.
     At most `max_filtered_count` contributions get zero weight.
     """
-    trust, factors = np.ones(len(workers)), np.ones_like(squared_norms)
+    trust, factors, tensor_factors = np.ones(len(workers)), np.ones(len(workers)), np.ones_like(squared_norms)
     if settings.rule == "spectral":
-        clip = _get_clip_factors(np.sqrt(squared_norms.sum(axis=1)), CLIP_FACTOR)
-        factors = clip[:, None] * _get_clip_factors(np.sqrt(squared_norms) * clip[:, None], TENSOR_CLIP_FACTOR)
-        sketches = sketches * clip[:, None]
-        deviations = sketches - sketches.mean(axis=0)
-        deviations /= np.median(np.linalg.norm(deviations, axis=1)) or 1.0
-        rows = HISTORY_DECAY * history[workers] + deviations
-        if byzantine_count := settings.get_byzantine_count(len(history)):
-            min_nonzero_count = max(len(workers) - max_filtered_count, 1)
-            trust = _filter_spectral(rows, trust, byzantine_count, min_nonzero_count)
-            trust = _filter_spectral(deviations, trust, byzantine_count, min_nonzero_count)
-        history = history.copy()
-        history[workers] = rows - trust @ deviations / trust.sum()
+        byzantine_count = settings.get_byzantine_count(len(history))
+        factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
+        sketches = sketches * factors[:, None]
+        if group_size := min(byzantine_count, (len(workers) - 1) // 2):
+            history = history.copy()
+            trust, history[workers] = _filter(sketches, history[workers], group_size)
+        lowest = np.argsort(trust * factors, kind="stable")[: min(max(max_filtered_count, 0), (len(workers) - 1) // 2)]
+        trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
     shares = trust * shard_sizes / (trust @ shard_sizes)
     spread = float(np.median(np.linalg.norm(sketches - shares @ sketches, axis=1)))
-    return Weighing((shares[:, None] * factors).astype(np.float32), trust * factors.max(axis=1), spread, history)
+    # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
+    weights = np.maximum((shares * factors)[:, None] * tensor_factors, 1e-37) * (trust > 0)[:, None]
+    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, 1e-37) * (trust > 0), spread, history)

@@ -1,0 +1,190 @@
+"""Attacks by colluding workers that read every honest update, for the simulator in benchmarks/simulation."""
+
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from benchmarks.simulation.cluster import Attack, Simulation, Uploads
+from benchmarks.simulation.problem import Shard
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.weights import compute_weights
+from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
+
+SHIFT_ATTACKS = ("shift-shrink", "shift-prune", "shift-constant", "shift-small-tensor", "alie", "ipm")
+"""Send the honest mean plus `strength` x the honest spread, in a direction given by `_get_direction`."""
+OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor")
+ALL_ATTACKS = (*OTHER_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
+
+_SEARCH_STRENGTHS = np.r_[0, np.geomspace(0.01, 2, 63)]
+_TRIGGER_SIZE, _TRIGGER_VALUE = 3, 3.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class AttackOptions:
+    """What the attackers do, where and when."""
+
+    attack: str = "none"
+    strength: float | None = None
+    """For a shift, None searches each round for the largest strength at which the attackers keep `min_trust`. The
+    search calls the rule with its secret projection and history, which real workers cannot do."""
+    min_trust: float = 0.9
+    attacker_fraction: float = 0.1
+    is_spread_out: bool = False
+    """Attackers are evenly spaced over all sites, rather than in the first site."""
+    is_camouflaged: bool = False
+    """A shift is added to each attacker's own honest update, rather than to the honest mean."""
+    start_progress: float = 0.0
+    switch_round_count: int = 0
+    """If positive, the attack is on for this many rounds, then off for as many."""
+    claimed_step_fraction: float = 1.0
+    sealed_fraction: float = 1.0
+    """Of the fleet. The attackers are always sealed; the honest workers that miss a round are drawn at random."""
+
+
+def _add_trigger(inputs: Floats) -> Floats:
+    triggered = inputs.copy()
+    triggered.reshape(len(inputs), -1)[:, :_TRIGGER_SIZE] = _TRIGGER_VALUE
+    return triggered
+
+
+def measure_backdoor_success(simulation: Simulation) -> float:
+    """Returns the percentage of held-out samples of other classes that the trigger sends to class 0."""
+    inputs, labels = simulation.problem.held_out
+    module = simulation.network.load(simulation.model, simulation.statistics)
+    with torch.no_grad():
+        return 100 * float(
+            (module(torch.from_numpy(_add_trigger(inputs[labels != 0]))).argmax(dim=1) == 0).float().mean()
+        )
+
+
+def _get_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
+    model, network = simulation.model, simulation.network
+    if name == "shift-shrink":
+        return -model
+    if name == "alie":
+        return -honest.std(axis=0)
+    if name == "ipm":
+        return -honest.mean(axis=0)
+    generator = torch.Generator().manual_seed(0)
+    parameters = [torch.randn(parameter.shape, generator=generator) for parameter in network.module.parameters()]
+    if name == "shift-small-tensor":  # the output layer's bias
+        return network.flatten([*map(torch.zeros_like, parameters[:-1]), parameters[-1]])
+    if name == "shift-prune":  # shrinks every second unit and grows the others, so the shift is orthogonal to the model
+        for parameter in parameters:
+            parameter[::2], parameter[1::2] = -1, 1
+        direction = network.flatten(parameters) * model
+        return direction - model * (direction @ model) / (model @ model)
+    return network.flatten(parameters)
+
+
+class ColludingAttack(Attack):
+    """Runs one of ALL_ATTACKS."""
+
+    def __init__(self, options: AttackOptions, worker_count: int) -> None:
+        if options.attack not in ALL_ATTACKS:
+            raise ValueError(f"unknown attack {options.attack!r}; expected one of: {', '.join(ALL_ATTACKS)}")
+        self._options, self._generator = options, np.random.default_rng(0)
+        count = 0 if options.attack == "none" else int(options.attacker_fraction * worker_count)
+        self.attackers = np.arange(count) * (worker_count // max(count, 1) if options.is_spread_out else 1)
+        self._honest_workers = np.setdiff1d(np.arange(worker_count), self.attackers)
+        self.strengths: list[float] = []
+        """Of each shift sent so far."""
+
+    def corrupt_shard(self, simulation: Simulation, worker: int) -> Shard:
+        name, shards, class_count = (
+            self._options.attack,
+            simulation.problem.shards,
+            simulation.network.module[-1].out_features,
+        )
+        inputs, labels = shards[worker]
+        if name == "relabel":  # every attacker holds the targeted classes, taken from the honest shards
+            donors = self._generator.choice(len(shards), 16)
+            inputs, labels = (np.concatenate([shards[donor][column] for donor in donors]) for column in (0, 1))
+            inputs, labels, name = inputs[labels % 4 == 0], labels[labels % 4 == 0], "targeted-label-flip"
+        elif name == "backdoor":  # strength is the poisoned fraction of the shard
+            inputs, labels, count = inputs.copy(), labels.copy(), int((self._options.strength or 0.2) * len(labels))
+            inputs[:count], labels[:count] = _add_trigger(inputs[:count]), 0
+        return inputs, corrupt_labels(name, labels, class_count) if name in ATTACK_NAMES else labels
+
+    def corrupt_uploads(self, simulation: Simulation, uploads: Uploads) -> None:
+        options, attackers, name = self._options, self.attackers, self._options.attack
+        late_count = round((1 - options.sealed_fraction) * len(uploads.updates))
+        uploads.is_sealed[self._generator.choice(self._honest_workers, late_count, replace=False)] = False
+        uploads.step_fractions[attackers] = options.claimed_step_fraction
+        is_off = options.switch_round_count and simulation.round_number // options.switch_round_count % 2
+        if is_off or simulation.round_number < options.start_progress * simulation.scenario.round_count:
+            return
+        honest = uploads.updates[self._honest_workers[uploads.is_sealed[self._honest_workers]]]
+        if name in SHIFT_ATTACKS:
+            self._shift(simulation, uploads, honest)
+        elif name == "absent":
+            uploads.is_sealed[attackers] = False
+        elif name == "mimic":
+            uploads.updates[attackers] = honest[0]
+        elif name == "min-max":
+            uploads.updates[attackers] = _compute_min_max_update(honest)
+        elif name == "buffers":
+            uploads.statistics[attackers] = options.strength or 1e6
+        elif name in ATTACK_NAMES:
+            for worker in attackers:
+                start = simulation.states[worker].start
+                local, number = start + uploads.updates[worker], simulation.round_number + 1
+                corrupt_model(
+                    name, local, start, round_number=number, generator=self._generator, strength=options.strength
+                )
+                uploads.updates[worker] = local - start
+
+    def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
+        mean, direction = honest.mean(axis=0), _get_direction(self._options.attack, simulation, honest)
+        direction *= np.median(np.linalg.norm(honest - mean, axis=1)) / np.linalg.norm(direction)
+        if not self._options.is_camouflaged:
+            uploads.updates[self.attackers] = mean
+        strength = self._options.strength or self._search_strength(simulation, uploads, direction)
+        uploads.updates[self.attackers] += np.float32(strength) * direction
+        self.strengths.append(strength)
+
+    def _search_strength(self, simulation: Simulation, uploads: Uploads, direction: Floats) -> float:
+        """Bisects _SEARCH_STRENGTHS for the last one at which the attackers keep `min_trust`."""
+        workers = np.flatnonzero(uploads.is_sealed)
+        is_attacker = np.isin(workers, self.attackers)
+        sketches, squared_norms = _measure(simulation, uploads.updates[workers])
+        low, high = 0, len(_SEARCH_STRENGTHS)
+        while high - low > 1:
+            middle = (low + high) // 2
+            candidates = uploads.updates[self.attackers] + np.float32(_SEARCH_STRENGTHS[middle]) * direction
+            sketches[is_attacker], squared_norms[is_attacker] = _measure(simulation, candidates)
+            trust = _compute_trust(simulation, uploads, workers, sketches, squared_norms)
+            low, high = (middle, high) if trust[is_attacker].mean() >= self._options.min_trust else (low, middle)
+        return float(_SEARCH_STRENGTHS[low])
+
+
+def _measure(simulation: Simulation, updates: Floats) -> tuple[Doubles, Doubles]:
+    sketches, squared_norms = zip(
+        *(simulation._projection.measure(row.view(np.uint8), 32) for row in updates), strict=True
+    )
+    return np.array(sketches, np.float64), np.array(squared_norms)
+
+
+def _compute_trust(
+    simulation: Simulation, uploads: Uploads, workers: Indices, sketches: Doubles, squared_norms: Doubles
+) -> Doubles:
+    return compute_weights(
+        simulation.settings,
+        workers=workers,
+        sketches=sketches,
+        squared_norms=squared_norms,
+        shard_sizes=simulation._shard_sizes[workers],
+        step_fractions=uploads.step_fractions[workers],
+        history=simulation.history,
+        max_filtered_count=2 * simulation.settings.get_byzantine_count(len(uploads.updates)),
+    ).trust
+
+
+def _compute_min_max_update(honest: Floats) -> Floats:
+    """Returns the point against the honest mean whose farthest honest update is exactly the honest diameter away."""
+    mean = honest.mean(axis=0)
+    deviations, direction = honest - mean, -mean / np.linalg.norm(mean)
+    gram, projections = deviations @ deviations.T, deviations @ direction
+    squared_diameter = (gram.diagonal()[:, None] + gram.diagonal() - 2 * gram).max()
+    return mean + (projections + np.sqrt(projections**2 + squared_diameter - gram.diagonal())).min() * direction
