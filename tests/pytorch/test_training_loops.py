@@ -190,3 +190,21 @@ def test_workers_with_unequal_shards_all_end_with_the_committed_model(tmp_path):
     assert measure_accuracy(committed) > 0.95
     for result in results:
         torch.testing.assert_close(result, committed, atol=0, rtol=0)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_batch_norm_is_frozen_from_the_configured_progress_even_if_the_loop_calls_train(tmp_path, is_compiled):
+    model, algorithm = create_classifier(), msgspec.structs.replace(PLAIN_AVERAGE, freeze_batch_norm_at=0.5)
+    trained = torch.compile(model, backend="eager") if is_compiled else model
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    with start_cluster(tmp_path, model, rounds=4, local_steps=3, algorithm=algorithm) as cluster:
+        with Worker(trained, optimizer, cluster.config.path, index=0) as worker:
+            for batch in worker.iterate(create_batches(0)):
+                trained.train()
+                take_step(trained, optimizer, batch)
+        middle, final = read_state_dict(cluster, 2), read_state_dict(cluster)
+    assert final["1.num_batches_tracked"] == 6
+    assert torch.equal(middle["1.running_var"], final["1.running_var"])
+    assert not torch.equal(middle["1.weight"], final["1.weight"])
+    model(batch[0])
+    assert model[1].num_batches_tracked == 7

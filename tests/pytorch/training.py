@@ -13,7 +13,16 @@ from pullpush.config import RunSettings
 from pullpush.worker.torch_tensors import convert_to_array, convert_to_tensor, describe_tensors, get_tensors
 
 # With one worker, these settings make a run equal to ordinary training.
-PLAIN_AVERAGE = AlgorithmSettings(rule="mean", outer_momentum=0, pull=1, push=0, upload_bits=32, download_bits=32)
+PLAIN_AVERAGE = AlgorithmSettings(
+    rule="mean",
+    outer_rate=1,
+    outer_momentum=0,
+    freeze_batch_norm_at=1,
+    pull=1,
+    push=0,
+    upload_bits=32,
+    download_bits=32,
+)
 
 
 def save_module(path, model):
