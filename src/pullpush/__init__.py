@@ -1,1 +1,46 @@
 """Local SGD with pull-push consensus, robust sharded aggregation and replicated, ordered commits."""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+from pullpush.errors import ConfigError, IntegrityError, PullPushError, RunFailedError, UnavailableError
+
+if TYPE_CHECKING:
+    from pullpush.cli.evaluator import evaluate_commits
+    from pullpush.client import Client
+    from pullpush.protocol.model_file import save_model
+    from pullpush.worker.array_worker import ArrayWorker, load_worker_config
+    from pullpush.worker.torch_loss import AdjustedLoss
+    from pullpush.worker.torch_worker import Worker
+
+__all__ = [
+    "AdjustedLoss",
+    "ArrayWorker",
+    "Client",
+    "ConfigError",
+    "IntegrityError",
+    "PullPushError",
+    "RunFailedError",
+    "UnavailableError",
+    "Worker",
+    "evaluate_commits",
+    "load_worker_config",
+    "save_model",
+]
+
+# Imported on first use, so that servers and the client never load torch.
+_MODULES = {
+    "AdjustedLoss": "worker.torch_loss",
+    "ArrayWorker": "worker.array_worker",
+    "Client": "client",
+    "Worker": "worker.torch_worker",
+    "evaluate_commits": "cli.evaluator",
+    "load_worker_config": "worker.array_worker",
+    "save_model": "protocol.model_file",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES:
+        raise AttributeError(f"module 'pullpush' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"pullpush.{_MODULES[name]}"), name)

@@ -52,9 +52,9 @@ def decode_block(floats: Floats, codes: Bytes, bits: int, block: int, output: Fl
 
 
 @compile_kernel()
-def _decode(floats: Floats, codes: Bytes, bits: int, output: Floats) -> None:
+def _decode(floats: Floats, codes: Bytes, bits: int, first_block: int, output: Floats) -> None:
     for block in range(len(output) // BLOCK_SIZE):
-        decode_block(floats, codes, bits, block, output[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE])
+        decode_block(floats, codes, bits, first_block + block, output[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE])
 
 
 @compile_kernel()
@@ -121,8 +121,17 @@ def encode(values: Floats, bits: int, *, dither_seed: int | None = None, output:
 
 def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
     """Writes the payload's values to `output` and returns it."""
-    _decode(*split_payload(payload, len(output), bits), bits, output)
+    _decode(*split_payload(payload, len(output), bits), bits, 0, output)
     return output
+
+
+def decode_columns(payloads: list[Bytes], value_count: int, bits: int, columns: slice) -> Floats:
+    """Returns the same whole blocks of every payload, one row each."""
+    first, last, _ = columns.indices(value_count)
+    rows = np.empty((len(payloads), last - first), np.float32)
+    for payload, row in zip(payloads, rows, strict=True):
+        _decode(*split_payload(payload, value_count, bits), bits, first // BLOCK_SIZE, row)
+    return rows
 
 
 def compute_weighted_sum(payloads: list[Bytes], bits: int, block_weights: Floats, output: Floats) -> Floats:

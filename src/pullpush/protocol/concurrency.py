@@ -94,6 +94,33 @@ async def try_each(options: Iterable[_Option], attempt: Callable[[_Option], Awai
     raise UnavailableError("; ".join(causes) or "there is no server to ask")
 
 
+async def maintain_tasks(
+    list_names: Callable[[], Iterable[str]], run: Callable[[str], Coroutine[Any, Any, None]]
+) -> None:
+    """Keeps `run(name)` running for every listed name, restarting it whenever it ends. Never returns."""
+
+    async def repeat(name: str) -> None:
+        delay = RETRY_SECONDS
+        while True:
+            started = asyncio.get_running_loop().time()
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await run(name)
+            delay = RETRY_SECONDS if asyncio.get_running_loop().time() - started > 1 else min(1.5 * delay, 1.0)
+            await asyncio.sleep(delay)
+
+    tasks: dict[str, asyncio.Task[None]] = {}
+    try:
+        while True:
+            names = set(list_names())
+            for name in [name for name, task in tasks.items() if name not in names or task.done()]:
+                tasks.pop(name).cancel()
+            tasks |= {name: start_task(repeat(name)) for name in names - tasks.keys()}
+            await asyncio.sleep(2)
+    finally:
+        for task in tasks.values():
+            task.cancel()
+
+
 class LoopThread:
     """An event loop on a daemon thread, for the blocking interfaces."""
 

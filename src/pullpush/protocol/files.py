@@ -37,7 +37,7 @@ def write_durably(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
     temporary = path.with_name(f"{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
     try:
         with temporary.open("wb") as file:
-            file.writelines(memoryview(piece) for piece in pieces)
+            file.writelines(np.frombuffer(piece, np.uint8).data for piece in pieces)
             file.flush()
             os.fsync(file.fileno())
         temporary.replace(path)
@@ -50,7 +50,7 @@ def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
     """Writes the pieces durably, followed by their BLAKE3 digest."""
     digest = blake3()
     for piece in pieces:
-        digest.update(memoryview(piece))
+        digest.update(np.frombuffer(piece, np.uint8).data)
     write_durably(path, [*pieces, digest.digest()])
 
 

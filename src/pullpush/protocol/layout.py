@@ -77,7 +77,9 @@ class Layout:
             self._offsets[spec.name] = ends[spec.kind]
             size, alignment = (spec.size, BLOCK_SIZE) if spec.kind == "parameter" else (_get_byte_count(spec), 8)
             ends[spec.kind] += math.ceil(size / alignment) * alignment
-        self.value_count, self.buffer_size, self.constant_size = ends.values()
+        self.value_count: int = ends["parameter"]
+        self.buffer_size: int = ends["buffer"]
+        self.constant_size: int = ends["constant"]
         for label, count, minimum, limit in (
             ("trainable parameters", self.value_count, 1, MAX_PARAMETER_COUNT),
             ("tensors", len(self.specs), 1, MAX_TENSOR_COUNT),

@@ -49,6 +49,7 @@ class JoinReply(Struct, frozen=True):
     """Leader to a worker that needs the whole state: the commits from the newest snapshot to the head."""
 
     manifest: Manifest
+    first_commit: Commit
     commits: list[Commit]
 
 
@@ -124,8 +125,6 @@ class ReducePlan(Struct, frozen=True, kw_only=True):
     """The held contributions to use, in summation order."""
     weights: bytes
     """float32 [token, tensor of the slice]; empty for a gathered slice."""
-    replica_count: int
-    """Replicas that will fetch the aggregate from this aggregator. They go ahead of the workers."""
 
 
 class PrepareRequest(Struct, frozen=True, kw_only=True):

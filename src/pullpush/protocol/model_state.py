@@ -25,7 +25,7 @@ def compute_model_hash(tensors: Mapping[str, Array]) -> str:
 
 def compute_hash(payload: Bytes | bytes) -> str:
     """Returns the BLAKE3 hash of a payload."""
-    return blake3(memoryview(payload)).hexdigest()
+    return blake3(np.frombuffer(payload, np.uint8).data).hexdigest()
 
 
 class Slicing:
@@ -34,7 +34,7 @@ class Slicing:
     def __init__(self, manifest: Manifest) -> None:
         self.manifest = manifest
         self.layout = Layout(manifest.tensors)
-        self.block_ranges = self.layout.split_blocks(manifest.slice_count)
+        self.block_ranges: list[slice[int, int, None]] = self.layout.split_blocks(manifest.slice_count)
         self.buffer_index = manifest.slice_count
         self.constant_index = manifest.slice_count + 1
         self.indices = range(manifest.slice_count + bool(self.layout.buffer_size))
@@ -65,6 +65,11 @@ class Slicing:
         """Returns the (round, index) of each part of a snapshot. Constants are stored once, in round 0."""
         constants = [(0, self.constant_index)] if self.layout.constant_size else []
         return [(snapshot_round, index) for index in self.indices] + constants
+
+    def list_stored_parts(self, round_number: int) -> list[int]:
+        """Returns the indices of the snapshot parts that are stored with a round: none for most rounds."""
+        parts = self.list_snapshot_parts(self.get_snapshot_round(round_number))
+        return [index for part_round, index in parts if part_round == round_number]
 
 
 class ModelState:

@@ -80,6 +80,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sealed: tuple[SealedContribution, ...] = ()
     refusals: dict[int, str] = {}
     """The last reason for each worker that was refused and is not in `sealed`."""
+    revoked: tuple[int, ...] = ()
     next_deadline_seconds: float | None = None
     manifest: Manifest | None = None
     """Present in round 0."""

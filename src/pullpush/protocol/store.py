@@ -57,12 +57,17 @@ class Store:
         """Stores all slices of an attempt's aggregate. It is only a candidate until a record names the attempt."""
         files.write_durably(self.get_path(round_number, f"{attempt}.aggregate"), payloads)
 
+    def read_candidate(self, slicing: Slicing, round_number: int, attempt: str, index: int) -> Bytes:
+        """Returns one slice of an attempt's aggregate. The caller must check it against the record's hash."""
+        offset = sum(map(slicing.get_aggregate_size, range(index)))
+        path = self.get_path(round_number, f"{attempt}.aggregate")
+        return files.read_range(path, offset, slicing.get_aggregate_size(index))
+
     def read_aggregate(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
         """Returns one slice of a round's aggregate."""
-        path = self.get_path(commit.round, f"{commit.attempt}.aggregate")
-        offset = sum(map(slicing.get_aggregate_size, range(index)))
-        payload = files.read_range(path, offset, slicing.get_aggregate_size(index))
+        payload = self.read_candidate(slicing, commit.round, commit.attempt, index)
         if compute_hash(payload) != commit.aggregate_hashes[index]:
+            path = self.get_path(commit.round, f"{commit.attempt}.aggregate")
             raise IntegrityError(f"slice {index} of {path} does not match the hash in its record")
         return payload
 

@@ -1,6 +1,8 @@
 """The client side of the transport: HTTP and WebSockets over mutual TLS, addressed by server name."""
 
+import asyncio
 import contextlib
+import logging
 import os
 import socket
 import weakref
@@ -14,9 +16,10 @@ from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
-from pullpush.errors import PullPushError, RefusedError, UnavailableError
+from pullpush.errors import ConfigError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.credentials import Identity, create_tls_context
 from pullpush.protocol.messages import PROTOCOL_VERSION
+from pullpush.protocol.records import get_fixed_settings
 
 VERSION_HEADER = "Pullpush-Version"
 CONTRIBUTION_HEADER = "Pullpush-Contribution"
@@ -27,6 +30,7 @@ TCP_TIMEOUT_SECONDS = 6
 WEBSOCKET_PING_SECONDS = 10.0
 
 _Message = TypeVar("_Message")
+_logger = logging.getLogger(__name__)
 _open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
 
 
@@ -107,6 +111,22 @@ class Transport:
     async def close(self) -> None:
         """Closes all connections."""
         await self._session.close()
+
+    async def follow_config(self) -> None:
+        """Reloads the cluster file when it changes, so that workers can be added and servers replaced."""
+        modified_at = None
+        while True:
+            await asyncio.sleep(2)
+            try:
+                if modified_at != (modified_at := self.config.path.stat().st_mtime_ns):
+                    config = Config.load(self.config.path)
+                    if get_fixed_settings(config) != get_fixed_settings(self.config):
+                        raise ConfigError("rounds, local_steps and [algorithm] cannot change during a run")
+                    if config.worker_count < self.config.worker_count:
+                        raise ConfigError("workers cannot be removed during a run; revoke them")
+                    self.config = config
+            except (OSError, ConfigError) as error:
+                _logger.warning("ignoring the changed cluster file: %s", error)
 
     def _address(self, server: str, path: str) -> dict[str, Any]:
         if (spec := self.config.servers.get(server)) is None:

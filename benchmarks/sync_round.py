@@ -1,0 +1,229 @@
+"""Measures utilization and sync time. Local steps are a delay; everything else is the real path, with TLS and fsync.
+
+On one machine:
+
+    python -m benchmarks.sync_round local --workers 64 --parameters 25000000 --compute-seconds 13
+
+On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
+`pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere.
+"""
+
+import argparse
+import collections
+import gc
+import itertools
+import json
+import multiprocessing
+import shutil
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+import pullpush
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.cli.history import History
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.topology import plan_servers
+from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.demo.stragglers import get_slowdowns
+from pullpush.protocol.credentials import create_credentials
+from pullpush.protocol.layout import TensorSpec
+from pullpush.worker.array_worker import ArrayWorker
+
+WARMUP_ROUNDS = 2
+"""Round 1 includes start-up and has no deadline yet; round 2 has the first estimate."""
+
+
+def create_tensors(options):
+    """Returns parameters in tensors of unequal sizes, and 0.2% as many buffer values, as in a ResNet-50."""
+    generator = np.random.default_rng(0)
+    shares = generator.dirichlet(np.full(options.tensors, 0.3))
+    sizes = np.maximum((shares * options.parameters).astype(int), 1)
+    tensors = {f"weight{index}": generator.standard_normal(size, np.float32) for index, size in enumerate(sizes)}
+    specs = [TensorSpec(name, "float32", array.shape) for name, array in tensors.items()]
+    if options.parameters >= 1_000_000:
+        tensors["statistics"] = np.ones(options.parameters // 500, np.float32)
+        specs.append(TensorSpec("statistics", "float32", tensors["statistics"].shape, "buffer"))
+    return tensors, specs
+
+
+def run_worker(options, config, index, tensors, specs, noise):
+    generator = np.random.default_rng(index)
+    local_steps = config.run.local_steps
+    with ArrayWorker(tensors, config.path, specs=specs, index=index) as worker:
+        while current := worker.begin_round():
+            started = time.monotonic()
+            slowdowns = get_slowdowns(config.worker_count, current.number, options.seed)
+            slowdown = slowdowns[index] / np.median(slowdowns) if options.stragglers else 1.0
+            seconds = options.compute_seconds * slowdown
+            if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
+                seconds -= (time.time() + seconds / 2) % seconds - seconds / 2
+            offset = generator.integers(len(noise) - len(worker.parameters))
+            worker.parameters += noise[offset : offset + len(worker.parameters)]
+            step_count = 0
+            while not worker.is_round_over(step_count):
+                time.sleep(max(min(started + seconds - time.monotonic(), 0.025), 0))
+                step_count = min(int(local_steps * (time.monotonic() - started) / max(seconds, 1e-9)), local_steps)
+            # A delay does not react to drift correction, so the learning rate is given as one per step.
+            worker.finish_round(step_count, float(step_count))
+
+
+def start_workers(options, config, indices):
+    tensors, specs = create_tensors(options)
+    noise = np.random.default_rng(1).standard_normal(options.parameters + 256 * options.tensors + 2**22, np.float32)
+    noise *= 1e-3
+    gc.freeze()
+    context = multiprocessing.get_context("fork")
+    arguments = [(options, config, index, tensors, specs, noise) for index in indices]
+    processes = [context.Process(target=run_worker, args=each, daemon=True) for each in arguments]
+    for process in processes:
+        process.start()
+    return processes
+
+
+def summarize(config, first_round=WARMUP_ROUNDS):
+    """Waits for the run to end, and returns its figures without the warm-up rounds."""
+    with pullpush.Client(config.path, timeout_seconds=120) as client:
+        collections.deque(client.follow_commits(), maxlen=0)
+        while client.get_status().state != "finished":
+            time.sleep(0.1)
+        records = client.get_records(first_round)
+        timings = [each for each in client.get_timings() if each.round > first_round]
+    history = History(records, timings, config.worker_sites)
+    sealed = [member for record in history.rounds for member in record.sealed if member.trust]
+    phases = ("collect_seconds", "weigh_seconds", "reduce_seconds", "commit_seconds")
+    return {
+        "workers": config.worker_count,
+        "aggregators": len(config.get_servers("aggregator")),
+        "quorum": config.quorum,
+        "rounds": len(history.rounds),
+        "round_seconds": [round(seconds, 2) for seconds in history.round_seconds[:30]],
+        "round_seconds_median": statistics.median(history.round_seconds),
+        **{phase: statistics.median(getattr(each, phase) for each in timings) for phase in phases},
+        "steps_mean": statistics.mean(member.steps for member in sealed),
+        "committed_steps_per_second": sum(member.steps for member in sealed) / sum(history.round_seconds),
+        "discarded_seconds": history.machine_seconds["discarded"],
+        "acceptance": {site: round(totals["acceptance"], 3) for site, totals in history.site_totals.items()},
+        "site_megabytes_max": max(max(each.site_bytes.values()) for each in timings) / 1e6,
+        "utilization": history.utilization,
+        "sync_seconds_median": history.get_sync_seconds(0.5),
+        "sync_seconds_p99": history.get_sync_seconds(0.99),
+    }
+
+
+def print_figures(figures):
+    for name, value in figures.items():
+        print(name, f"{value:.4g}" if isinstance(value, float) else json.dumps(value))
+
+
+def measure_servers(processes):
+    """Returns the CPU seconds and the peak resident megabytes of each role's busiest process."""
+    usage = collections.defaultdict(lambda: (0, 0))
+    for name, pid in processes.items():
+        status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        figures = round(sum(psutil.Process(pid).cpu_times()[:2]), 1), int(status["VmHWM"].split()[0]) * 1024 // 10**6
+        role = name.split("-")[0]
+        usage[role] = tuple(map(max, usage[role], figures))
+    return usage
+
+
+def get_settings(options):
+    algorithm = {"rule": options.rule} | ({"download_bits": options.download_bits} if options.download_bits else {})
+    run = RunSettings(rounds=options.rounds + WARMUP_ROUNDS, deadline_seconds=options.deadline_seconds)
+    return run, AlgorithmSettings(**algorithm)
+
+
+def run_local(options):
+    run, algorithm = get_settings(options)
+    with (
+        tempfile.TemporaryDirectory() as temporary,
+        LocalCluster.create(
+            options.directory or Path(temporary),
+            run,
+            worker_count=options.workers,
+            site_count=options.sites,
+            algorithm=algorithm,
+            use_etcd=bool(shutil.which("etcd")),
+            aggregators_per_site=options.aggregators_per_site,
+        ) as cluster,
+    ):
+        pullpush.save_model(cluster.initial_model_path, *create_tensors(options))
+        cluster.start()
+        workers = start_workers(options, cluster.config, range(options.workers))
+        figures = summarize(cluster.config)
+        for worker in workers:
+            worker.join()
+        assert not any(worker.exitcode for worker in workers), "a worker failed"
+        pids = {name: process.pid for name, process in cluster.processes.items() if "etcd" not in name}
+        print_figures({"server_cpu_seconds_and_peak_megabytes": measure_servers(pids)} | figures)
+
+
+def parse_hosts(entries):
+    return {site: hosts.split(",") for site, hosts in (entry.split("=") for entry in entries)}
+
+
+def run_plan(options):
+    ports = collections.defaultdict(lambda: itertools.count(options.first_port))
+    servers = plan_servers(parse_hosts(options.server_hosts), True, lambda host: next(ports[host]))
+    hosts = [(site, host) for site, names in parse_hosts(options.worker_hosts).items() for host in names]
+    counts = map(len, np.array_split(range(options.workers), len(hosts)))
+    workers = tuple(WorkerGroup(host=host, site=site, count=n) for (site, host), n in zip(hosts, counts, strict=True))
+    run, algorithm = get_settings(options)
+    document = ClusterFile(run=run, algorithm=algorithm, servers=servers, workers=workers)
+    options.directory.mkdir(parents=True, exist_ok=True)
+    document.save(options.directory / "cluster.toml")
+    create_credentials(load_config(options))
+
+
+def load_config(options):
+    return Config.load(options.directory / "cluster.toml")
+
+
+def run_host_workers(options):
+    config = load_config(options)
+    hosts = [group.host for group in config.document.workers for _ in range(group.count)]
+    for worker in start_workers(options, config, [index for index, host in enumerate(hosts) if host == options.host]):
+        worker.join()
+
+
+def main():
+    commands = {
+        "local": run_local,
+        "plan": run_plan,
+        "model": lambda options: pullpush.save_model(
+            options.directory / "initial.safetensors", *create_tensors(options)
+        ),
+        "workers": run_host_workers,
+        "report": lambda options: print_figures(summarize(load_config(options))),
+    }
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("command", choices=commands, nargs="?", default="local")
+    parser.add_argument("--workers", type=int, default=16)
+    parser.add_argument("--parameters", type=int, default=25_000_000)
+    parser.add_argument("--tensors", type=int, default=161)
+    parser.add_argument("--compute-seconds", type=float, default=13.0, help="the median worker's time for H steps")
+    parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--together", action="store_true", help="end all workers' steps at the same instant")
+    parser.add_argument("--deadline-seconds", type=float)
+    parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
+    parser.add_argument("--rule", default="spectral")
+    parser.add_argument("--download-bits", type=int)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--sites", type=int, default=4)
+    parser.add_argument("--aggregators-per-site", type=int, default=1)
+    parser.add_argument("--directory", type=Path, help="holds the cluster file and the data")
+    parser.add_argument("--server-hosts", nargs="+", metavar="SITE=HOST,HOST")
+    parser.add_argument("--worker-hosts", nargs="+", metavar="SITE=HOST,HOST")
+    parser.add_argument("--first-port", type=int, default=7400)
+    parser.add_argument("--host", help="this host's name in the cluster file")
+    options = parser.parse_args()
+    options.stragglers &= not options.together
+    commands[options.command](options)
+
+
+if __name__ == "__main__":
+    main()

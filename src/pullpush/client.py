@@ -1,0 +1,286 @@
+"""Reads a run: its head, any round's model and the stream of commits."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from os import PathLike
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+import numpy as np
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.protocol.concurrency import RETRY_SECONDS, LoopThread, gather_all, start_task
+from pullpush.protocol.credentials import OPERATOR
+from pullpush.protocol.layout import Array
+from pullpush.protocol.messages import ReplicaStatus, RunStatus
+from pullpush.protocol.model_file import save_model
+from pullpush.protocol.model_state import ModelState, Slicing
+from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings
+from pullpush.protocol.sources import (
+    RECORD_BATCH_SIZE,
+    STATUS_TIMEOUT_SECONDS,
+    DirectorySource,
+    ReplicaSource,
+    Source,
+    check_parent,
+    get_head_round,
+)
+from pullpush.protocol.store import Store
+from pullpush.protocol.transport import Transport
+
+_Result = TypeVar("_Result")
+
+
+class Client:
+    """A blocking reader of a live run (give its cluster file) or of an archive (give its directory).
+
+    A run on one host whose replicas are all stopped is read from their directories. A read that cannot be answered
+    correctly within `timeout_seconds` raises UnavailableError. Use a client from one thread at a time.
+    """
+
+    def __init__(self, path: str | PathLike[str], *, timeout_seconds: float = 30) -> None:
+        self._path, self._timeout_seconds = Path(path), timeout_seconds
+        self.config = None if self._path.is_dir() else Config.load(path)
+        directories = [self._path]
+        if self.config:
+            replicas = self.config.get_servers("replica") if self.config.is_single_host else []
+            directories = [self.config.get_data_directory(replica.name) for replica in replicas]
+        self._directories = DirectorySource([Store(directory) for directory in directories])
+        self._source: Source = self._directories
+        self._transport: Transport | None = None
+        self._head: Record | None = None
+        self._state: ModelState | None = None
+        self._state_round: int | None = None
+        self._thread = LoopThread()
+        try:
+            self._thread.run(self._connect())
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._thread.close(self._transport.close if self._transport else None)
+
+    def get_head(self) -> Record:
+        """Returns the newest committed round. It is never older than one that any reader or worker has seen."""
+        return self._retry(lambda: self._read_head(None), refresh=False)
+
+    def get_manifest(self) -> Manifest:
+        """Returns what round 0 fixed: the tensors and the settings."""
+        return self._get_state().slicing.manifest
+
+    def get_records(self, first: int = 0, last: int | None = None) -> list[Record]:
+        """Returns the records of rounds `first` to `last`, by default the head."""
+        stop = self._resolve_round(last)
+        return self._retry(lambda: self._source.read_records(max(first, 0), stop))
+
+    def get_model(self, round_number: int | None = None) -> dict[str, Array]:
+        """Returns a round's tensors, checked against its model hash. The default is the head."""
+        self._load_round(round_number)
+        return {name: array.copy() for name, array in self._get_state().get_tensors().items()}
+
+    def export(self, path: str | PathLike[str], round_number: int | None = None) -> Record:
+        """Writes a round's model as a safetensors file and returns its record."""
+        record, state = self._load_round(round_number), self._get_state()
+        metadata = {"pullpush.round": str(record.round), "pullpush.model_hash": record.commit.model_hash}
+        save_model(path, state.get_tensors(), state.slicing.layout.specs, metadata)
+        return record
+
+    def follow_commits(self, first: int = 0) -> Iterator[Record]:
+        """Yields every record from round `first` on, in order. Waits through outages; ends after the final round."""
+        while True:
+            with contextlib.suppress(UnavailableError):
+                head = self._thread.run(self._read_head(first))
+                if first <= head.round:
+                    records = self.get_records(first, min(head.round, first + RECORD_BATCH_SIZE))
+                    first += len(records)
+                    yield from records
+                    continue
+                if head.commit.is_final or not self.config:
+                    return
+            time.sleep(RETRY_SECONDS)
+
+    def verify(self) -> Iterator[Record]:
+        """Replays the whole run and yields each record once it is checked. Raises IntegrityError at the first defect.
+
+        Checks the hash chain, the quorum, and that the stored aggregates and snapshots reproduce every model hash.
+        """
+        state, parent = ModelState(self._get_state().slicing), None
+        for record in self.get_records():
+            if len(set(record.contributors)) < record.quorum:
+                raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
+            self._retry(lambda: self._verify_commit(state, parent, record.commit))  # noqa: B023 - called at once
+            parent = record.commit
+            yield record
+
+    def archive(self, directory: str | PathLike[str]) -> Record:
+        """Copies the run to `directory`, or extends an earlier copy there, and returns the last record copied."""
+        store, slicing, records = Store(Path(directory)), self._get_state().slicing, self.get_records()
+        store.create()
+        last = store.find_last_round()
+        if last >= len(records) or (last >= 0 and store.read_record(last) != records[last]):
+            raise ConfigError(f"{directory} already holds another run; choose an empty directory")
+        for record in records[last + 1 :]:
+            self._retry(lambda: self._source.copy_round(slicing, record, store))  # noqa: B023 - called at once
+        stored_rounds = {timings.round for timings in store.read_timings()}
+        for timings in self.get_timings():
+            if timings.round not in stored_rounds:
+                store.append_timings(timings)
+        return records[-1]
+
+    def get_timings(self) -> list[RoundTimings]:
+        """Returns the timings of the rounds that have them, in order."""
+        self.get_head()
+        if isinstance(self._source, ReplicaSource):
+            found = self._thread.run(self._source.read_timings())
+        else:
+            found = [timings for store in self._directories.stores for timings in store.read_timings()]
+        return [timings for _, timings in sorted({timings.round: timings for timings in found}.items())]
+
+    def get_status(self) -> RunStatus:
+        """Returns the leader's view. Raises UnavailableError at once if no coordinator leads."""
+        return self._thread.run(self._call_leader("/status", None, RunStatus))
+
+    def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:
+        """Returns each replica's status, or None for one that does not answer."""
+        self._get_transport()
+        return self._thread.run(self._replicas.read_statuses())
+
+    def revoke(self, worker_index: int) -> None:
+        """Refuses a worker's connections and contributions for the rest of the run."""
+        self._retry(lambda: self._call_leader("/revoke", worker_index, bool), refresh=False)
+
+    async def _connect(self) -> None:
+        if self.config:
+            self._transport = Transport(self.config, OPERATOR)
+            self._replicas = ReplicaSource(self._transport)
+            start_task(self._transport.follow_config())
+        elif self._directories.stores[0].find_last_round() < 0:
+            raise ConfigError(f"{self._path} holds no committed round; give a cluster file or an archive")
+
+    def _get_transport(self) -> Transport:
+        if self._transport is None:
+            raise UnavailableError(f"{self._path} is an archive, which has no servers")
+        return self._transport
+
+    def _retry(self, read: Callable[[], Coroutine[Any, Any, _Result]], *, refresh: bool = True) -> _Result:
+        deadline = time.monotonic() + self._timeout_seconds
+        while True:
+            try:
+                return self._thread.run(read())
+            except UnavailableError:
+                if time.monotonic() > deadline or not self.config:
+                    raise
+            time.sleep(RETRY_SECONDS)
+            if refresh:
+                with contextlib.suppress(UnavailableError):
+                    self._thread.run(self._read_head(None))
+
+    async def _read_head(self, awaited_round: int | None) -> Record:
+        """Takes the newest record among a majority of ready replicas, then waits until a majority holds it."""
+        statuses, answer_count = await self._read_majority(awaited_round, -1) if self.config else ([], 0)
+        if answer_count == 0 and (stores := self._directories.stores):
+            last = max(store.find_last_round() for store in stores)
+            if last < 0:
+                raise UnavailableError("no replica answers, and no round is stored on this machine")
+            self._source, head = self._directories, await self._directories.read_record(last)
+        else:
+            majority = self._get_transport().config.replica_majority
+            if len(statuses) >= majority and len({get_head_round(status) for status in statuses}) > 1:
+                newest = max(map(get_head_round, statuses))
+                statuses, _ = await self._read_majority(newest, newest)
+            if len(statuses) < majority:
+                raise UnavailableError(f"only {len(statuses)} replicas are reachable and up to date; {majority} needed")
+            # Replicas that are ahead extend the oldest head, but a minority's head can be an abandoned one.
+            oldest = min(statuses, key=get_head_round).head
+            if oldest is None:
+                raise UnavailableError("round 0 is not committed yet")
+            if any(each.head and each.head.round == oldest.round and each.head != oldest for each in statuses):
+                raise UnavailableError(f"the replicas disagree on round {oldest.round}")
+            self._source, head = self._replicas, oldest
+        if self._head and head.round < self._head.round:
+            raise UnavailableError(
+                f"the replicas have round {head.round}, but round {self._head.round} was read before"
+            )
+        self._head = head
+        return head
+
+    async def _read_majority(self, awaited_round: int | None, min_round: int) -> tuple[list[ReplicaStatus], int]:
+        """Returns the statuses of ready replicas at `min_round` or later, and how many replicas answered at all."""
+
+        def select(statuses: list[ReplicaStatus]) -> list[ReplicaStatus]:
+            return [status for status in statuses if status.is_ready and get_head_round(status) >= min_round]
+
+        majority = self._get_transport().config.replica_majority
+        replies = await self._replicas.read_statuses(awaited_round, lambda found: len(select(found)) >= majority)
+        answers = [status for status in replies.values() if status]
+        return select(answers), len(answers)
+
+    def _resolve_round(self, round_number: int | None) -> int:
+        if round_number is None or self._head is None or round_number > self._head.round:
+            head = self.get_head()
+            if round_number is None:
+                return head.round
+        assert self._head is not None
+        if not 0 <= round_number <= self._head.round:
+            raise ConfigError(f"round {round_number} is not committed; the rounds are 0 to {self._head.round}")
+        return round_number
+
+    def _get_state(self) -> ModelState:
+        if self._state is None:
+            manifest = self.get_records(0, 0)[0].manifest
+            assert manifest is not None
+            self._state = ModelState(Slicing(manifest))
+        return self._state
+
+    def _load_round(self, round_number: int | None) -> Record:
+        target, state = self._resolve_round(round_number), self._get_state()
+
+        async def load() -> Record:
+            current, self._state_round = self._state_round, None
+            if current is None or not state.slicing.get_snapshot_round(target) - 1 <= current <= target:
+                current = await self._source.load_newest_snapshot(state, target)
+            records = await self._source.read_records(current, target)
+            for record in records[1:]:
+                await self._source.replay_commit(state, record.commit)
+            state.check_hash(records[-1].commit)
+            self._state_round = target
+            return records[-1]
+
+        return self._retry(load)
+
+    async def _verify_commit(self, state: ModelState, parent: Commit | None, commit: Commit) -> None:
+        if parent is None:
+            return await self._source.load_snapshot(state, commit)
+        check_parent(parent, commit)
+        # All reads come before `state` changes, so that a failed read can be retried.
+        indices = state.slicing.list_stored_parts(commit.round)
+        parts = await gather_all(self._source.read_snapshot_part(commit, index) for index in indices)
+        await self._source.replay_commit(state, commit)
+        state.check_hash(commit)
+        for index, part in enumerate(parts):
+            if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):
+                raise IntegrityError(f"part {index} of the snapshot of round {commit.round} differs from the replay")
+
+    async def _call_leader(self, path: str, message: object, reply_type: type[_Result]) -> _Result:
+        transport, causes = self._get_transport(), []
+        tasks = [
+            start_task(transport.call(server.name, path, message, reply_type, idle_seconds=STATUS_TIMEOUT_SECONDS))
+            for server in transport.config.get_servers("coordinator")
+        ]
+        for finished in asyncio.as_completed(tasks):
+            try:
+                return await finished
+            except UnavailableError as error:
+                causes.append(str(error))
+        raise UnavailableError(f"no coordinator leads the run ({'; '.join(sorted(causes))})")

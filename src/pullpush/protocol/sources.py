@@ -1,0 +1,209 @@
+"""Places from which committed rounds are read, and the replay that turns them into a model."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.protocol.concurrency import TRANSIENT_ERRORS, gather_all, start_task, try_each
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.model_state import ModelState, Slicing, compute_hash
+from pullpush.protocol.records import Commit, Record, RoundTimings
+from pullpush.protocol.store import Store
+from pullpush.protocol.transport import Transport
+
+RECORD_BATCH_SIZE = 256
+STATUS_TIMEOUT_SECONDS = 2.0
+READ_IDLE_SECONDS = 10.0
+
+_Result = TypeVar("_Result")
+
+
+def get_blob_path(kind: str, round_number: int, attempt: str, index: int) -> str:
+    """Returns the URL path of an immutable blob. Replicas and aggregators serve the same paths."""
+    return f"/{kind}/{round_number}/{attempt}/{index}"
+
+
+class Source(ABC):
+    """Reads raise a transient error if the data is not available intact."""
+
+    @abstractmethod
+    async def read_records(self, first: int, last: int) -> list[Record]:
+        """Returns the records of rounds `first` to `last`."""
+
+    @abstractmethod
+    async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
+        """Returns one slice of a round's aggregate."""
+
+    @abstractmethod
+    async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
+        """Returns one part of the state after `commit`."""
+
+    async def read_record(self, round_number: int) -> Record:
+        """Returns one record."""
+        return (await self.read_records(round_number, round_number))[0]
+
+    async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
+        """Returns all slices of a round's aggregate."""
+        return await gather_all(self.read_aggregate_slice(slicing, commit, index) for index in slicing.indices)
+
+    async def load_snapshot(self, state: ModelState, commit: Commit) -> None:
+        """Sets `state` to the snapshot of `commit` and checks the model hash."""
+        for round_number, index in state.slicing.list_snapshot_parts(commit.round):
+            origin = commit if round_number == commit.round else (await self.read_record(round_number)).commit
+            state.load_snapshot_part(round_number, index, await self.read_snapshot_part(origin, index))
+        await asyncio.to_thread(state.check_hash, commit)
+
+    async def load_newest_snapshot(self, state: ModelState, round_number: int) -> int:
+        """Loads the newest readable snapshot that is not after `round_number`, and returns its round."""
+
+        async def load(snapshot_round: int) -> int:
+            await self.load_snapshot(state, (await self.read_record(snapshot_round)).commit)
+            return snapshot_round
+
+        slicing = state.slicing
+        return await try_each(
+            range(slicing.get_snapshot_round(round_number), -1, -slicing.manifest.snapshot_interval), load
+        )
+
+    async def replay_commit(self, state: ModelState, commit: Commit) -> None:
+        """Advances `state` by one round, without checking the model hash."""
+        payloads = await self.read_aggregate(state.slicing, commit)
+        await asyncio.to_thread(state.apply_aggregate, payloads, commit.outer_rate, commit.outer_momentum)
+
+    async def copy_round(self, slicing: Slicing, record: Record, store: Store) -> None:
+        """Writes a round's files to `store`, the record last."""
+        commit = record.commit
+        if commit.round:
+            store.write_aggregate(commit.round, commit.attempt, await self.read_aggregate(slicing, commit))
+        for index in slicing.list_stored_parts(commit.round):
+            store.write_snapshot_part(commit, index, [await self.read_snapshot_part(commit, index)])
+        store.write_record(record)
+
+
+class DirectorySource(Source):
+    """Reads from the first of several local directories that has an intact copy."""
+
+    def __init__(self, stores: Sequence[Store]) -> None:
+        self.stores = stores
+
+    async def _read(self, read: Callable[[Store], _Result]) -> _Result:
+        try:
+            return await try_each(self.stores, lambda store: asyncio.to_thread(read, store))
+        except UnavailableError as error:
+            raise IntegrityError(str(error)) from None
+
+    async def read_records(self, first: int, last: int) -> list[Record]:
+        rounds = range(first, last + 1)
+        try:
+            return await self._read(lambda store: [store.read_record(number) for number in rounds])
+        except IntegrityError:
+            if first == last:
+                raise
+            return [await self.read_record(number) for number in rounds]
+
+    async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
+        return await self._read(lambda store: store.read_aggregate(slicing, commit, index))
+
+    async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
+        return await self._read(lambda store: store.read_snapshot_part(commit, index))
+
+
+class ReplicaSource(Source):
+    """Reads from the replicas: first the one in `site`, and last those that failed most recently."""
+
+    def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
+        self._transport, self._site, self._excluded = transport, site, excluded
+        self._failed_at: dict[str, float] = {}
+
+    def list_replicas(self) -> list[str]:
+        """Returns the replicas in the order in which to try them."""
+        cutoff = asyncio.get_running_loop().time() - 30
+        replicas = [each for each in self._transport.config.get_servers("replica") if each.name != self._excluded]
+        replicas.sort(key=lambda each: (max(self._failed_at.get(each.name, cutoff), cutoff), each.site != self._site))
+        return [replica.name for replica in replicas]
+
+    def record_failure(self, name: str) -> None:
+        """Moves a replica to the end of the order for a while."""
+        self._failed_at[name] = asyncio.get_running_loop().time()
+
+    async def fetch(self, path: str, body: bytes = b"", expected_hash: str | None = None) -> Bytes:
+        """Returns the first intact reply to a request."""
+
+        async def fetch_from(name: str) -> Bytes:
+            try:
+                payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+                if expected_hash and compute_hash(payload) != expected_hash:
+                    raise IntegrityError(f"{path} from {name} does not match the hash in its record")
+                return payload
+            except TRANSIENT_ERRORS:
+                self.record_failure(name)
+                raise
+
+        return await try_each(self.list_replicas(), fetch_from)
+
+    async def read_records(self, first: int, last: int) -> list[Record]:
+        records: list[Record] = []
+        for start in range(first, last + 1, RECORD_BATCH_SIZE):
+            body = msgspec.msgpack.encode((start, min(start + RECORD_BATCH_SIZE - 1, last)))
+            records += msgspec.msgpack.decode((await self.fetch("/records", body)).data, type=list[Record])
+        return records
+
+    async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
+        path = get_blob_path("aggregate", commit.round, commit.attempt, index)
+        return await self.fetch(path, expected_hash=commit.aggregate_hashes[index])
+
+    async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
+        return await self.fetch(get_blob_path("snapshot", commit.round, commit.attempt, index))
+
+    async def read_timings(self) -> list[RoundTimings]:
+        """Returns what every reachable replica has, duplicates included."""
+        replies = await self._ask_all("/timings", None, list[RoundTimings])
+        return [timings for reply in replies.values() for timings in reply or []]
+
+    async def read_statuses(
+        self, min_round: int | None = None, is_enough: Callable[[list[ReplicaStatus]], bool] | None = None
+    ) -> dict[str, ReplicaStatus | None]:
+        """Asks every replica for its status. One that is behind `min_round` first gets a second to reach it.
+
+        Returns early once `is_enough` holds for the replies so far. A replica that has not answered maps to None.
+        """
+        return await self._ask_all("/status", min_round, ReplicaStatus, is_enough)
+
+    async def _ask_all(
+        self,
+        path: str,
+        message: object,
+        reply_type: type[_Result],
+        is_enough: Callable[[list[_Result]], bool] | None = None,
+    ) -> dict[str, _Result | None]:
+        replies: dict[str, _Result] = {}
+
+        async def ask(name: str) -> None:
+            try:
+                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                    replies[name] = await self._transport.call(name, path, message, reply_type)
+            except (TimeoutError, *TRANSIENT_ERRORS):
+                self.record_failure(name)
+
+        names = self.list_replicas()
+        for finished in asyncio.as_completed([start_task(ask(name)) for name in names]):
+            await finished
+            if is_enough and is_enough(list(replies.values())):
+                break
+        return {name: replies.get(name) for name in names}
+
+
+def check_parent(parent: Commit, commit: Commit) -> None:
+    """Raises IntegrityError unless `commit` directly follows `parent`."""
+    if (commit.round, commit.parent_hash) != (parent.round + 1, parent.model_hash):
+        raise IntegrityError(f"the record of round {commit.round} does not follow that of round {parent.round}")
+
+
+def get_head_round(status: ReplicaStatus) -> int:
+    """Returns the round of a replica's newest record, or -1."""
+    return status.head.round if status.head else -1

@@ -1,0 +1,247 @@
+"""The aggregator: holds slices of contributions, sums them on the leader's order, and serves its site's downloads."""
+
+import asyncio
+import secrets
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+from aiohttp import WSMsgType, web
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.config import Config
+from pullpush.errors import RefusedError, UnavailableError
+from pullpush.protocol.concurrency import Signal, race, start_task
+from pullpush.protocol.credentials import read_sketch_seed
+from pullpush.protocol.messages import (
+    AggregatorOrder,
+    AggregatorReport,
+    Announcement,
+    ContributionHeader,
+    Receipt,
+    ReducePlan,
+    Refusal,
+)
+from pullpush.protocol.model_state import Slicing
+from pullpush.protocol.sources import ReplicaSource, get_blob_path
+from pullpush.protocol.transport import CONTRIBUTION_HEADER
+from pullpush.server.blob_cache import BlobCache
+from pullpush.server.reduction import Reduction
+from pullpush.server.service import Call, Service
+from pullpush.server.uploads import Uploads
+
+HEARTBEAT_SECONDS = 0.4
+ORDER_TIMEOUT_SECONDS = 3.0
+"""How long a request may wait for the leader's order that it has overtaken."""
+_BATCH_SECONDS = 0.002
+
+
+@dataclass(eq=False)
+class _LeaderLink:
+    """A connected coordinator. A deposed one can still be connected, but the commit log fences it."""
+
+    announcement: Announcement | None = None
+    receipts: list[Receipt] = field(default_factory=list)
+    refusals: set[Refusal] = field(default_factory=set)
+    changed: Signal = field(default_factory=Signal)
+
+
+@dataclass
+class _Job:
+    """One slice of one attempt."""
+
+    plan: ReducePlan
+    site_sums: dict[str, Bytes] = field(default_factory=dict)
+    task: asyncio.Task[Bytes] = field(init=False)
+
+    async def wait_for_aggregate(self) -> Bytes:
+        await asyncio.wait([self.task])
+        if self.task.cancelled():
+            raise UnavailableError(f"attempt {self.plan.attempt} was abandoned")
+        return self.task.result()
+
+
+class Aggregator(Service):
+    """Keeps nothing on disk: after a restart, workers send their slices again."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        super().__init__(config, name)
+        self._sketch_seed = read_sketch_seed(config)
+        self._incarnation = secrets.token_hex(4)
+        self._uploads: Uploads | None = None
+        self._announcement: Announcement | None = None
+        self._links: set[_LeaderLink] = set()
+        self._jobs: dict[tuple[int, str, int], _Job] = {}
+        self._changed = Signal()
+        self._replicas = ReplicaSource(self.transport, self.spec.site)
+        self._cache = BlobCache()
+        self.add_route("link", self._handle_link, ["coordinator"])
+        self.add_route("reduce", self._handle_reduce, ["coordinator"])
+        self.add_route("exchange", self._handle_exchange, ["aggregator"])
+        self.add_route("contribute", self._handle_contribute, ["worker"])
+        self.add_route("candidate", self._handle_candidate, ["worker", "replica"])
+        self.add_route("aggregate", self._handle_committed_blob, ["worker"])
+        self.add_route("snapshot", self._handle_committed_blob, ["worker"])
+
+    async def run(self) -> None:
+        while True:
+            self._cache.evict()
+            await asyncio.sleep(1)
+
+    def _authorize_worker(self, call: Call) -> int:
+        return self.get_worker_index(call, self._announcement.revoked if self._announcement else ())
+
+    async def _handle_link(self, call: Call) -> web.WebSocketResponse:
+        websocket = await call.accept_websocket()
+        link = _LeaderLink(receipts=[held.receipt for held in self._uploads.held.values()] if self._uploads else [])
+
+        async def send_reports() -> None:
+            while True:
+                report = AggregatorReport(self._incarnation, link.receipts, list(link.refusals))
+                link.receipts, link.refusals = [], set()
+                await websocket.send_bytes(msgspec.msgpack.encode(report))
+                await asyncio.sleep(_BATCH_SECONDS)
+                await link.changed.wait_until(lambda: link.receipts or link.refusals, HEARTBEAT_SECONDS)
+
+        async def receive_orders() -> None:
+            while (message := await websocket.receive()).type == WSMsgType.BINARY:
+                self._apply_order(link, msgspec.msgpack.decode(message.data, type=AggregatorOrder))
+
+        self._links.add(link)
+        try:
+            await race(receive_orders(), send_reports())
+        finally:
+            self._links.discard(link)
+        return websocket
+
+    def _apply_order(self, link: _LeaderLink, order: AggregatorOrder) -> None:
+        if order.manifest and (self._uploads is None or self._uploads.slicing.manifest != order.manifest):
+            order.manifest.check_config(self.config)
+            self._uploads = Uploads(Slicing(order.manifest), self.config.algorithm.upload_bits, self._sketch_seed)
+        assert self._uploads is not None
+        link.announcement = order.announcement
+        round_number = order.announcement.head.round + 1
+        if round_number > self._uploads.round:
+            committed = round_number - 1, order.announcement.head.attempt
+            for key in [key for key in self._jobs if key[:2] != committed]:
+                self._jobs.pop(key).task.cancel()
+            self._uploads.open_round(round_number)
+        if round_number == self._uploads.round:
+            self._announcement = order.announcement
+            self._uploads.discard(order.discarded_tokens)
+        self._changed.notify()
+
+    async def _handle_contribute(self, call: Call) -> bool:
+        worker = self._authorize_worker(call)
+        (index,) = msgspec.convert(call.arguments, tuple[int], strict=False)
+        try:
+            header = msgspec.json.decode(call.request.headers.get(CONTRIBUTION_HEADER, ""), type=ContributionHeader)
+            await self._changed.wait_until(lambda: self._is_routed_here(worker, index, header), ORDER_TIMEOUT_SECONDS)
+            uploads = self._check_contribution(worker, index, header, call.request.content_length)
+            receipt = await uploads.receive(worker, index, header, call.request.content)
+        except RefusedError as error:
+            if self._uploads and index in self._uploads.slicing.indices:
+                for link in self._links:
+                    link.refusals.add(Refusal(worker, index, header.round, error.reason))
+                    link.changed.notify()
+            raise
+        if receipt:
+            for link in self._links:
+                link.receipts.append(receipt)
+                link.changed.notify()
+        return True
+
+    def _is_routed_here(self, worker: int, index: int, header: ContributionHeader) -> bool:
+        """Returns False while an order that is still on its way could change the answer to this upload."""
+        if self._uploads is None:
+            return False
+        if index not in self._uploads.slicing.indices or header.round != self._uploads.round:
+            return index not in self._uploads.slicing.indices or header.round != self._uploads.round + 1
+        site = self.config.worker_sites[worker]
+        announcements = [self._announcement, *(link.announcement for link in self._links)]
+        return any(
+            each and site in each.placement.sites and each.placement.get_upload_target(site, index) == self.name
+            for each in announcements
+        )
+
+    def _check_contribution(self, worker: int, index: int, header: ContributionHeader, size: int | None) -> Uploads:
+        uploads, announcement = self._uploads, self._announcement
+        if uploads is None or announcement is None:
+            raise UnavailableError("no leader has opened a round yet")
+        if header.run_id != uploads.slicing.manifest.run_id:
+            raise RefusedError("wrong-run", f"this is run {uploads.slicing.manifest.run_id}")
+        if header.round < uploads.round or announcement.head.is_final:
+            raise RefusedError("late", f"round {announcement.head.round} is already committed")
+        if header.round > uploads.round:
+            raise RefusedError("early", f"the open round is {uploads.round}, not {header.round}")
+        if header.parent_hash != announcement.head.model_hash:
+            raise RefusedError("wrong-parent", f"round {uploads.round} starts from {announcement.head.model_hash}")
+        if not self.config.min_local_steps <= header.steps <= self.config.run.local_steps:
+            limits = f"{self.config.min_local_steps} to {self.config.run.local_steps}"
+            raise RefusedError("wrong-steps", f"a contribution has {limits} steps, not {header.steps}")
+        if index not in uploads.slicing.indices:
+            raise RefusedError("wrong-size", f"the model has no slice {index}")
+        if size != (expected := uploads.slicing.get_payload_size(index, uploads.bits)):
+            raise RefusedError("wrong-size", f"slice {index} has {expected} bytes, not {size}")
+        if not self._is_routed_here(worker, index, header):
+            raise RefusedError("misrouted", f"slice {index} of this site is placed on another aggregator")
+        return uploads
+
+    async def _handle_reduce(self, call: Call) -> bool:
+        plan = await call.read_message(ReducePlan)
+        await self._changed.wait_until(
+            lambda: self._uploads and self._uploads.round >= plan.round, ORDER_TIMEOUT_SECONDS
+        )
+        if self._uploads is None:
+            raise UnavailableError("no leader has opened a round yet")
+        payloads = self._uploads.get_payloads(plan.round, plan.tokens)
+        # One earlier attempt stays, so that a deposed leader's plan cannot cancel its successor's.
+        for key in [key for key in self._jobs if (key[0], key[2]) == (plan.round, plan.slice_index)][:-1]:
+            self._jobs.pop(key).task.cancel()
+        job = self._jobs[plan.round, plan.attempt, plan.slice_index] = _Job(plan)
+        job.task = start_task(self._reduce(job, Reduction(self.config, self._uploads.slicing, plan, payloads)))
+        self._changed.notify()
+        await job.wait_for_aggregate()
+        return True
+
+    async def _reduce(self, job: _Job, reduction: Reduction) -> Bytes:
+        plan = job.plan
+        if self.name != plan.owner:
+            site_sum = np.empty(0, np.uint8)
+            if plan.tokens:
+                await asyncio.to_thread(reduction.sum_contributions)
+                site_sum = await asyncio.to_thread(reduction.encode_site_sum, self.name)
+            path = get_blob_path("exchange", plan.round, plan.attempt, plan.slice_index)
+            return await self.transport.fetch(plan.owner, path, site_sum)
+        await asyncio.to_thread(reduction.sum_contributions)
+        others = [source for source in plan.sources if source != self.name]
+        await self._changed.wait_until(lambda: job.site_sums.keys() >= set(others))
+        return await asyncio.to_thread(reduction.encode_aggregate, [job.site_sums.pop(source) for source in others])
+
+    async def _find_job(self, call: Call) -> _Job:
+        key = call.parse_blob()
+        if not await self._changed.wait_until(lambda: key in self._jobs, ORDER_TIMEOUT_SECONDS):
+            raise RefusedError("not-found", f"{self.name} has no part in this attempt")
+        return self._jobs[key]
+
+    async def _handle_exchange(self, call: Call) -> Bytes:
+        """Takes another aggregator's site sum, if it has one, and answers with the aggregate."""
+        site_sum = await call.read_body()
+        job = await self._find_job(call)
+        job.site_sums[call.peer.name] = site_sum
+        self._changed.notify()
+        return await job.wait_for_aggregate()
+
+    async def _handle_candidate(self, call: Call) -> Bytes:
+        """Serves the aggregate of an attempt that may never commit."""
+        if call.peer.role == "worker":
+            self._authorize_worker(call)
+        return await (await self._find_job(call)).wait_for_aggregate()
+
+    async def _handle_committed_blob(self, call: Call) -> Bytes:
+        self._authorize_worker(call)
+        key, path = call.parse_blob(), call.request.path
+        job = self._jobs.get(key) if path.startswith("/aggregate/") else None
+        if job and job.task.done() and not job.task.cancelled() and not job.task.exception():
+            return job.task.result()
+        return await self._cache.get(path, lambda: self._replicas.fetch(path))

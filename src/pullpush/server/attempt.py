@@ -1,0 +1,177 @@
+"""One attempt to commit a round: pure functions from a sealed set to weights, orders and a record."""
+
+import secrets
+import time
+from collections import Counter
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.outer import get_outer_coefficients
+from pullpush.algorithm.weights import compute_weights, create_history
+from pullpush.config import Config
+from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
+from pullpush.protocol.model_state import Slicing, compute_hash
+from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
+from pullpush.server.round_state import Contribution, estimate_deadline
+
+EXPORT_RESERVE_SECONDS = 5.0
+
+
+def create_attempt_id(epoch: int) -> str:
+    """Returns a new id. The random part keeps it unique even if the commit log was rolled back."""
+    return f"{epoch}-{secrets.token_hex(6)}"
+
+
+def compute_config_hash(config: Config) -> str:
+    """Returns the hash of the settings that a run fixes."""
+    return compute_hash(msgspec.json.encode(get_fixed_settings(config), order="sorted"))
+
+
+def advance_schedule(completed: int, total: int, seconds_left: float | None, round_seconds: float) -> int:
+    """Returns the completed rounds of the schedule after one more, skipping some if the rest would not fit."""
+    remaining = total - completed - 1
+    if seconds_left is None:
+        return completed + 1
+    fitting = int((seconds_left - EXPORT_RESERVE_SECONDS) / max(round_seconds, 1e-3)) - 1
+    return total if fitting <= 0 else completed + 1 + max(round((remaining - fitting) / fitting), 0)
+
+
+class Attempt:
+    """An immutable sealed set with its weights. If anything in it is lost, the leader makes a new attempt."""
+
+    def __init__(
+        self,
+        config: Config,
+        slicing: Slicing,
+        epoch: int,
+        parent: Record,
+        placement: Placement,
+        contributions: Mapping[int, Contribution],
+        history: Floats,
+    ) -> None:
+        self.id, self.round = create_attempt_id(epoch), parent.round + 1
+        self._config, self._slicing, self._parent, self.placement = config, slicing, parent, placement
+        self.sealed = dict(sorted(contributions.items()))
+        workers, members = np.array(list(self.sealed)), self.sealed.values()
+        if len(history) < config.worker_count:
+            history = np.concatenate([history, create_history(config.worker_count - len(history))])
+        self.weighing = compute_weights(
+            config.algorithm,
+            workers=workers,
+            sketches=np.stack([member.sketch for member in members]),
+            squared_norms=np.stack([member.squared_norms for member in members]),
+            shard_sizes=np.array(config.shard_sizes)[workers],
+            step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
+            history=history,
+            max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
+        )
+        has_weight = self.weighing.weights.any(axis=1)
+        self.contributors: list[int] = workers[has_weight].tolist()
+        self._weights = self.weighing.weights[has_weight]
+        self._coefficients = get_outer_coefficients(
+            config.algorithm, parent.commit.schedule_round + 1, config.run.rounds
+        )
+
+    def plan_reduction(self) -> list[tuple[str, ReducePlan]]:
+        """Returns the order for every aggregator that sums, owns or serves a slice."""
+        orders = []
+        for index in self._slicing.indices:
+            owner = self.placement.owners[index]
+            locations = [self.sealed[worker].locations[index] for worker in self.contributors]
+            sources = sorted({name for name, _ in locations})
+            is_summed = index < self.placement.first_gathered_slice
+            weights = self._weights[:, self._slicing.get_tensor_range(index) if is_summed else slice(0)]
+            for name in {owner, *sources, *(names[index] for names in self.placement.sites.values())}:
+                rows = [row for row, (holder, _) in enumerate(locations) if holder == name]
+                plan = ReducePlan(
+                    round=self.round,
+                    attempt=self.id,
+                    slice_index=index,
+                    owner=owner,
+                    sources=sources,
+                    tokens=[locations[row][1] for row in rows],
+                    weights=weights[rows].tobytes(),
+                )
+                orders.append((name, plan))
+        return orders
+
+    def plan_preparation(self, replica: str) -> PrepareRequest:
+        """Returns the order for one replica."""
+        rate, momentum = self._coefficients
+        return PrepareRequest(
+            parent=self._parent,
+            attempt=self.id,
+            aggregators=self.placement.sites.get(self._config.servers[replica].site, self.placement.owners),
+            outer_rate=rate,
+            outer_momentum=momentum,
+            filter_history=self.weighing.history.tobytes(),
+        )
+
+    def create_record(
+        self, reply: PrepareReply, refusals: Mapping[int, str], revoked: frozenset[int], round_seconds: float
+    ) -> Record:
+        """Returns the record to commit, once a majority of replicas has given `reply`."""
+        run, parent, (rate, momentum) = self._config.run, self._parent.commit, self._coefficients
+        seconds_left = run.finish_by.timestamp() - time.time() if run.finish_by else None
+        schedule_round = advance_schedule(parent.schedule_round, run.rounds, seconds_left, round_seconds)
+        commit = Commit(
+            round=self.round,
+            attempt=self.id,
+            parent_hash=parent.model_hash,
+            model_hash=reply.model_hash,
+            aggregate_hashes=reply.aggregate_hashes,
+            outer_rate=rate,
+            outer_momentum=momentum,
+            spread=self.weighing.spread,
+            schedule_round=schedule_round,
+            is_final=schedule_round >= run.rounds,
+        )
+        sealed = (
+            SealedContribution(
+                worker, member.header.steps, round(member.header.train_seconds, 4), float(f"{trust:.3g}")
+            )
+            for (worker, member), trust in zip(self.sealed.items(), self.weighing.trust, strict=True)
+        )
+        return Record(
+            commit=commit,
+            config_hash=compute_config_hash(self._config),
+            committed_at=time.time(),
+            quorum=self._config.quorum,
+            contributors=tuple(self.contributors),
+            sealed=tuple(sealed),
+            refusals={worker: reason for worker, reason in sorted(refusals.items()) if worker not in self.sealed},
+            revoked=tuple(sorted(revoked)),
+            next_deadline_seconds=estimate_deadline([member.header for member in self.sealed.values()]),
+        )
+
+    def count_site_bytes(self, leader_site: str) -> dict[str, int]:
+        """Returns the payload bytes that leave each site: slices, sums, aggregates, sketches and filter history."""
+        config, slicing, totals = self._config, self._slicing, Counter[str]()
+        sites = {name: server.site for name, server in config.servers.items()}
+
+        def add(source_site: str, target_site: str, size: int) -> None:
+            totals[source_site] += size * (source_site != target_site)
+
+        for name, plan in self.plan_reduction():
+            index = plan.slice_index
+            add(sites[plan.owner], sites[name], slicing.get_aggregate_size(index))
+            if plan.tokens and name != plan.owner:
+                add(sites[name], sites[plan.owner], slicing.get_payload_size(index, config.algorithm.site_sum_bits))
+        replica_sites = [replica.site for replica in config.get_servers("replica")]
+        worker_counts = Counter(config.worker_sites[worker] for worker in self.sealed)
+        for site, names in self.placement.sites.items():
+            for index, name in enumerate(names):
+                target = sites[self.placement.get_upload_target(site, index)]
+                add(site, target, worker_counts[site] * slicing.get_payload_size(index, config.algorithm.upload_bits))
+                add(target, leader_site, worker_counts[site] * 4 * len(next(iter(self.sealed.values())).sketch))
+                add(
+                    sites[name],
+                    site,
+                    (worker_counts[site] + replica_sites.count(site)) * slicing.get_aggregate_size(index),
+                )
+        for site in replica_sites:
+            add(leader_site, site, self.weighing.history.nbytes)
+        return dict(totals)

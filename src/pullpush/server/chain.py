@@ -1,0 +1,194 @@
+"""A replica's chain of committed rounds: the files on its disk and the newest state in memory."""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.errors import IntegrityError, RefusedError
+from pullpush.protocol.concurrency import Signal, start_task
+from pullpush.protocol.files import sync_directory, write_checked
+from pullpush.protocol.layout import Array, is_floating
+from pullpush.protocol.messages import PrepareReply, PrepareRequest
+from pullpush.protocol.model_state import ModelState, Slicing, compute_hash, compute_model_hash
+from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.sources import RECORD_BATCH_SIZE, ReplicaSource, check_parent
+from pullpush.protocol.store import Store
+from pullpush.server.repair import RepairingSource
+
+_logger = logging.getLogger(__name__)
+
+
+class Chain:
+    """Hold `lock` for every method that changes the chain, and never cancel one: they hand buffers to threads."""
+
+    def __init__(self, store: Store, peers: ReplicaSource) -> None:
+        self.store, self._peers = store, peers
+        self.source = RepairingSource(store, peers)
+        self.lock = asyncio.Lock()
+        self.changed = Signal()
+        self.head: Record | None = None
+        self.is_loaded = False
+        self._state: ModelState
+        self._candidate: ModelState
+        self._candidate_id: tuple[str, str] | None = None  # Attempt and model hash.
+        self._transient_files: dict[Path, tuple[int, str]] = {}  # Candidates and filter histories: round, attempt.
+        self._snapshot: tuple[ModelState, Commit, asyncio.Task[None]] | None = None
+
+    @property
+    def head_round(self) -> int:
+        """The newest stored round, or -1."""
+        return self.head.round if self.head else -1
+
+    @property
+    def slicing(self) -> Slicing:
+        """The run's slices, once there is a head."""
+        return self._state.slicing
+
+    async def load(self) -> None:
+        """Rebuilds the state of the newest intact record on the disk."""
+        await asyncio.to_thread(self.store.create)
+        head = None
+        for round_number in range(self.store.find_last_round(), -1, -1):
+            with contextlib.suppress(IntegrityError):
+                head = self.store.read_record(round_number)
+                break
+        if head:
+            self._allocate(await self.source.read_record(0))
+            snapshot_round = await self.source.load_newest_snapshot(self._state, head.round)
+            for record in await self.source.read_records(snapshot_round + 1, head.round):
+                await self.source.replay_commit(self._state, record.commit)
+                if self.slicing.list_stored_parts(record.round):
+                    await asyncio.to_thread(self._state.check_hash, record.commit)
+                    await asyncio.to_thread(write_snapshot, self.store, self._state, record.commit)
+            await asyncio.to_thread(self._state.check_hash, head.commit)
+            self._candidate.constants[:] = self._state.constants
+            for path in self.store.rounds_directory.glob("*.*.*"):
+                number, attempt, kind = path.name.split(".", 2)
+                if kind == "filter" or (kind == "aggregate" and number.isdigit() and int(number) > head.round):
+                    self._transient_files[path] = int(number), attempt
+        self.head, self.is_loaded = head, True
+        self.changed.notify()
+
+    async def prepare(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
+        """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
+        if self.head != request.parent:
+            raise RefusedError("wrong-parent", f"the head is round {self.head_round}, not the attempt's parent")
+        round_number, attempt = self.head_round + 1, request.attempt
+        history_path = self.store.get_path(round_number, f"{attempt}.filter")
+        for path in (history_path, self.store.get_path(round_number, f"{attempt}.aggregate")):
+            self._transient_files[path] = round_number, attempt
+
+        def write_aggregate() -> tuple[str, ...]:
+            self.store.write_aggregate(round_number, attempt, payloads)
+            return tuple(map(compute_hash, payloads))
+
+        writes = asyncio.gather(
+            asyncio.to_thread(write_aggregate), asyncio.to_thread(write_checked, history_path, [request.filter_history])
+        )
+        try:
+            model_hash = await self._derive(attempt, payloads, request.outer_rate, request.outer_momentum)
+        finally:
+            aggregate_hashes, _ = await writes
+        return PrepareReply(model_hash, aggregate_hashes)
+
+    async def advance(self, target: Record) -> None:
+        """Stores the committed record `target`, after every earlier round that is missing."""
+        while self.head_round < target.round - 1:
+            last = min(self.head_round + RECORD_BATCH_SIZE, target.round - 1)
+            for record in await self._peers.read_records(self.head_round + 1, last):
+                await self._append(record)
+        if self.head_round < target.round:
+            await self._append(target)
+        elif (self.head if self.head_round == target.round else await self.source.read_record(target.round)) != target:
+            raise IntegrityError(f"this replica holds another record of round {target.round}")
+
+    async def abandon_head(self) -> None:
+        """Sets the head's record aside. For a record that the log forgot and that only a minority ever held."""
+        _logger.warning("abandoning the record of round %d: a majority of replicas holds another", self.head_round)
+        path = self.store.get_path(self.head_round, "record")
+        path.rename(path.with_suffix(".abandoned"))
+        sync_directory(path.parent)
+        self.head, self.is_loaded = None, False
+
+    async def wait_for_snapshot(self) -> None:
+        """Returns once the newest snapshot is on the disk. Raises OSError, and tries again, if writing it failed."""
+        if pending := self._snapshot:
+            try:
+                await asyncio.shield(pending[2])
+            except OSError:
+                if self._snapshot is pending:
+                    self._start_snapshot(*pending[:2])
+                raise
+
+    def _allocate(self, first_record: Record) -> None:
+        assert first_record.manifest is not None
+        slicing = Slicing(first_record.manifest)
+        self._state, self._candidate, self._candidate_id = ModelState(slicing), ModelState(slicing), None
+
+    async def _derive(self, attempt: str, payloads: list[Bytes], rate: float, momentum: float) -> str:
+        def derive() -> str:
+            self._candidate.apply_aggregate(payloads, rate, momentum, parent=self._state)
+            tensors = self._candidate.get_tensors()
+            if name := next((name for name, array in tensors.items() if not _is_finite(array)), None):
+                raise RefusedError("diverged", f"tensor {name!r} would hold NaN or infinity")
+            return compute_model_hash(tensors)
+
+        if self._snapshot and self._snapshot[0] is self._candidate:
+            await self.wait_for_snapshot()
+        self._candidate_id = None
+        self._candidate_id = attempt, await asyncio.to_thread(derive)
+        return self._candidate_id[1]
+
+    async def _append(self, record: Record) -> None:
+        commit = record.commit
+        if self.head is None:
+            self._allocate(record)
+            await self.source.load_snapshot(self._candidate, commit)
+            self._state.constants[:] = self._candidate.constants
+        else:
+            check_parent(self.head.commit, commit)
+            if self._candidate_id != (commit.attempt, commit.model_hash):
+                payloads = await self.source.read_aggregate(self.slicing, commit)
+                if (
+                    await self._derive(commit.attempt, payloads, commit.outer_rate, commit.outer_momentum)
+                    != commit.model_hash
+                ):
+                    raise IntegrityError(f"the aggregate of round {commit.round} does not reproduce its model hash")
+        is_snapshot_due = bool(commit.round and self.slicing.list_stored_parts(commit.round))
+        if is_snapshot_due:
+            await self.wait_for_snapshot()
+        await asyncio.to_thread(self.store.write_record, record)
+        self._state, self._candidate, self._candidate_id = self._candidate, self._state, None
+        self.head = record
+        self.changed.notify()
+        if is_snapshot_due:
+            self._start_snapshot(self._state, commit)
+        self._remove_superseded_files(commit)
+
+    def _start_snapshot(self, state: ModelState, commit: Commit) -> None:
+        self._snapshot = state, commit, start_task(asyncio.to_thread(write_snapshot, self.store, state, commit))
+
+    def _remove_superseded_files(self, commit: Commit) -> None:
+        """Removes the candidates that lost to `commit`, and the filter histories that it replaces."""
+        for path, (round_number, attempt) in list(self._transient_files.items()):
+            if (round_number, attempt) == (commit.round, commit.attempt):
+                if path.suffix == ".aggregate":
+                    del self._transient_files[path]
+            elif round_number <= commit.round:
+                del self._transient_files[path]
+                with contextlib.suppress(OSError):
+                    path.unlink()
+
+
+def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:
+    """Stores `state` as the snapshot of `commit`."""
+    for index in state.slicing.list_stored_parts(commit.round):
+        store.write_snapshot_part(commit, index, state.get_snapshot_part(commit.round, index))
+
+
+def _is_finite(array: Array) -> bool:
+    return not is_floating(array) or bool(np.isfinite(array).all())

@@ -1,0 +1,186 @@
+"""The coordinator: campaigns for leadership, and holds every worker's connection so that it can take over at once."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+import msgspec
+from aiohttp import WSMsgType, web
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError, RefusedError, UnavailableError
+from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, race
+from pullpush.protocol.messages import JoinReply, RunStatus, WorkerReport
+from pullpush.protocol.sources import ReplicaSource
+from pullpush.server.commit_log import LEASE_SECONDS
+from pullpush.server.leader import Leader
+from pullpush.server.log_factory import open_commit_log
+from pullpush.server.recovery import DeposedError, RunState, recover_run
+from pullpush.server.replica_group import ReplicaGroup
+from pullpush.server.service import Call, Service
+
+CAMPAIGN_SECONDS = 0.2
+RENEWAL_SECONDS = LEASE_SECONDS / 5
+MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
+"""A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
+_MAX_REPORT_BYTES = 1024
+_MIN_REPORT_SECONDS = 0.002
+
+_logger = logging.getLogger(__name__)
+
+
+class Coordinator(Service):
+    """Keeps nothing on disk."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        super().__init__(config, name)
+        self._log = open_commit_log(self)
+        self._source = ReplicaSource(self.transport, self.spec.site)
+        self._replicas = ReplicaGroup(self.transport)
+        self._leader: Leader | None = None
+        self._is_elected = False
+        self._problem = "starting"
+        self._failure: str | None = None
+        self._connected: set[int] = set()
+        self._subscriptions: dict[int, asyncio.Event] = {}
+        self._announcement_version = 0
+        self._announced = Signal()
+        self.add_route("subscribe", self._handle_subscribe, ["worker"])
+        self.add_route("join", self._handle_join, ["worker"])
+        self.add_route("status", self._handle_status, ["operator"])
+        self.add_route("revoke", self._handle_revoke, ["operator"])
+
+    async def run(self) -> None:
+        while True:
+            try:
+                epoch = await self._log.acquire_leadership(self.name)
+                self._problem = "standby"
+                if epoch is not None:
+                    _logger.info("leading in epoch %d", epoch)
+                    self._is_elected = True
+                    await race(self._renew_lease(epoch), self._lead(epoch))
+            except (DeposedError, UnavailableError) as error:
+                if self._problem != str(error):
+                    _logger.warning("not leading: %s", error)
+                self._problem = str(error)
+            self._is_elected, self._failure = False, None
+            if self._leader:
+                self._leader = None
+                self._announce()
+            await asyncio.sleep(CAMPAIGN_SECONDS)
+
+    async def _renew_lease(self, epoch: int) -> None:
+        renewed_at = time.monotonic()
+        while True:
+            try:
+                if not await self._log.renew_leadership(epoch):
+                    raise DeposedError(f"the lease of epoch {epoch} expired")
+                renewed_at = time.monotonic()
+            except UnavailableError:
+                if time.monotonic() > renewed_at + MAX_UNRENEWED_SECONDS:
+                    raise
+            await asyncio.sleep(RENEWAL_SECONDS)
+
+    async def _recover(self, epoch: int) -> RunState:
+        self._problem = "reading the head"
+        while True:
+            try:
+                return await recover_run(self.config, self._log, self._replicas, self._source, epoch)
+            except TRANSIENT_ERRORS as error:
+                self._problem, self._failure = str(error), None
+                await asyncio.sleep(RETRY_SECONDS)
+            except ConfigError as error:
+                if self._failure != str(error):
+                    _logger.error("%s", error)
+                self._failure = str(error)
+                await asyncio.sleep(1)
+
+    async def _lead(self, epoch: int) -> None:
+        run = await self._recover(epoch)
+        self._failure = None
+        self._leader = Leader(self, self._log, self._replicas, epoch, run, self._connected, self._announce)
+        await self._leader.lead()
+
+    def _announce(self) -> None:
+        self._announcement_version += 1
+        self._announced.notify()
+
+    def _get_leader(self) -> Leader:
+        if self._leader is None:
+            raise UnavailableError(self._problem)
+        return self._leader
+
+    def _authorize_worker(self, call: Call) -> int:
+        return self.get_worker_index(call, self._leader.run.revoked if self._leader else ())
+
+    def _set_connected(self, worker: int, is_connected: bool) -> None:
+        (self._connected.add if is_connected else self._connected.discard)(worker)
+        if self._leader:
+            self._leader.changed.notify()
+
+    async def _handle_subscribe(self, call: Call) -> web.WebSocketResponse:
+        """Streams announcements to a worker: nil while this coordinator does not lead."""
+        worker = self._authorize_worker(call)
+        websocket = await call.accept_websocket(_MAX_REPORT_BYTES)
+        if previous := self._subscriptions.get(worker):
+            previous.set()
+        superseded = self._subscriptions[worker] = asyncio.Event()
+
+        async def send_announcements() -> object:
+            while True:
+                version, leader = self._announcement_version, self._leader
+                await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.get_announcement()))
+                if leader and worker in leader.run.revoked:
+                    return None
+                while version == self._announcement_version:
+                    await self._announced.wait()
+
+        async def receive_reports() -> object:
+            while (message := await websocket.receive()).type == WSMsgType.BINARY:
+                if self._leader:
+                    self._leader.add_worker_report(worker, msgspec.msgpack.decode(message.data, type=WorkerReport))
+                await asyncio.sleep(_MIN_REPORT_SECONDS)  # A flood of reports must not starve the other workers.
+            return None
+
+        self._set_connected(worker, True)
+        try:
+            with contextlib.suppress(OSError, msgspec.DecodeError):
+                await race(receive_reports(), send_announcements(), superseded.wait())
+        finally:
+            if self._subscriptions.get(worker) is superseded:
+                del self._subscriptions[worker]
+                self._set_connected(worker, False)
+        return websocket
+
+    async def _handle_join(self, call: Call) -> JoinReply:
+        self._authorize_worker(call)
+        run = self._get_leader().run
+        return JoinReply(run.slicing.manifest, run.first_commit, run.recent_commits)
+
+    async def _handle_status(self, call: Call) -> RunStatus:
+        if self._leader or not self._is_elected:
+            return self._get_leader().get_status()
+        return RunStatus(
+            leader=self.name,
+            state="failed" if self._failure else "starting",
+            reason=self._failure or (self._replicas.describe_wait() if self._replicas.pending else self._problem),
+            head=None,
+            rounds=self.config.run.rounds,
+            quorum=self.config.quorum,
+            worker_count=self.config.worker_count,
+            contribution_count=0,
+            connected_workers={},
+            unreachable_servers=sorted(self._replicas.errors),
+            revoked=[],
+            remaining_seconds=None,
+        )
+
+    async def _handle_revoke(self, call: Call) -> bool:
+        worker, leader = await call.read_message(int), self._get_leader()
+        if not 0 <= worker < self.config.worker_count:
+            raise RefusedError(
+                "unknown-worker", f"worker indices are 0 to {self.config.worker_count - 1}, not {worker}"
+            )
+        await leader.revoke(worker)
+        return True

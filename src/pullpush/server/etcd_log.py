@@ -1,0 +1,130 @@
+"""The commit log on etcd 3.4 or later, through its JSON gateway."""
+
+import asyncio
+import itertools
+from base64 import b64decode, b64encode
+from typing import Any
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from pullpush.config import ServerSpec
+from pullpush.errors import UnavailableError
+from pullpush.protocol.concurrency import start_task
+from pullpush.protocol.credentials import ETCD_CLIENT, create_tls_context
+from pullpush.protocol.records import Record
+from pullpush.protocol.transport import Transport
+from pullpush.server.commit_log import LEASE_SECONDS, CommitLog, get_head_id
+
+_HEDGE_SECONDS = 0.4
+_MAX_TRY_COUNT = 8
+
+
+def _encode(value: str | bytes) -> str:
+    return b64encode(value.encode() if isinstance(value, str) else value).decode()
+
+
+_LEADER, _HEAD, _HEAD_ID = (_encode(f"/pullpush/{name}") for name in ("leader", "head", "head-id"))
+_REVOKED_PREFIX = "/pullpush/revoked/"
+
+
+def _compare_revision(key: str, revision: int) -> dict[str, Any]:
+    """Revision 0 means that the key does not exist."""
+    return {"key": key, "target": "MOD", "mod_revision": revision}
+
+
+class EtcdLog(CommitLog):
+    """The epoch is the revision of the leader key, which is attached to the leader's lease."""
+
+    def __init__(self, transport: Transport, site: str) -> None:
+        self._transport, self._site = transport, site
+        context = create_tls_context(transport.config, ETCD_CLIENT)
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
+        self._preferred = ""
+        self._lease = ""
+
+    async def _post_to(self, member: ServerSpec, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        url = URL.build(scheme="https", host=member.host, port=member.port, path=f"/v3/{path}")
+        try:
+            async with self._session.post(url, json=body) as response:
+                reply: dict[str, Any] = msgspec.json.decode(await response.read())
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{member.name}: {error}") from error
+        if response.status != 200 or "error" in reply:
+            raise UnavailableError(f"{member.name}: {reply.get('error')}")
+        self._preferred = member.name
+        return reply
+
+    async def _post(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
+        """Repeats a slow request on the next member, since etcd holds one for 7 s across an election.
+
+        Every request here is a read, idempotent, or a compare-and-swap, so repeats are safe.
+        """
+        members = self._transport.config.get_servers("etcd")
+        members.sort(key=lambda member: (member.name != self._preferred, member.site != self._site))
+        pending: set[asyncio.Task[dict[str, Any]]] = set()
+        cause = "no reply"
+        try:
+            for member in itertools.islice(itertools.cycle(members), _MAX_TRY_COUNT):
+                pending.add(start_task(self._post_to(member, path, body)))
+                done, pending = await asyncio.wait(pending, timeout=_HEDGE_SECONDS, return_when="FIRST_COMPLETED")
+                for task in done:
+                    if task.exception() is None:
+                        return task.result()
+                    cause = str(task.exception())
+            if pending:
+                done, pending = await asyncio.wait(pending, timeout=LEASE_SECONDS, return_when="FIRST_COMPLETED")
+                for task in done:
+                    return task.result()
+        finally:
+            for task in pending:
+                task.cancel()
+        raise UnavailableError(f"etcd has no reachable majority ({cause})")
+
+    async def _read(self, key: str) -> dict[str, Any]:
+        entry: dict[str, Any] = (await self._post("kv/range", {"key": key})).get("kvs", [{}])[0]
+        return entry
+
+    async def acquire_leadership(self, name: str) -> int | None:
+        entry = await self._read(_LEADER)
+        if entry and entry["value"] != _encode(name):
+            return None
+        self._lease = (await self._post("lease/grant", {"TTL": LEASE_SECONDS}))["ID"]
+        transaction = {
+            "compare": [_compare_revision(_LEADER, entry.get("mod_revision", 0))],
+            "success": [{"request_put": {"key": _LEADER, "value": _encode(name), "lease": self._lease}}],
+        }
+        reply = await self._post("kv/txn", transaction)
+        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+
+    async def renew_leadership(self, epoch: int) -> bool:
+        reply = await self._post("lease/keepalive", {"ID": self._lease})
+        return int(reply["result"].get("TTL", 0)) > 0
+
+    async def read_head(self) -> Record | None:
+        entry = await self._read(_HEAD)
+        return msgspec.json.decode(b64decode(entry["value"]), type=Record) if entry else None
+
+    async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
+        head_id = _encode(get_head_id(record))
+        is_expected = {"key": _HEAD_ID, "target": "VALUE", "value": _encode(get_head_id(expected))}
+        transaction = {
+            "compare": [_compare_revision(_LEADER, epoch), is_expected if expected else _compare_revision(_HEAD_ID, 0)],
+            "success": [
+                {"request_put": {"key": _HEAD_ID, "value": head_id}},
+                {"request_put": {"key": _HEAD, "value": _encode(msgspec.json.encode(record))}},
+            ],
+            "failure": [{"request_range": {"key": _HEAD_ID}}],
+        }
+        reply = await self._post("kv/txn", transaction)
+        if reply.get("succeeded"):
+            return True
+        return any(entry["value"] == head_id for entry in reply["responses"][0]["response_range"].get("kvs", []))
+
+    async def read_revoked(self) -> set[int]:
+        bounds = {"key": _encode(_REVOKED_PREFIX), "range_end": _encode(_REVOKED_PREFIX + "~")}
+        return {int(b64decode(entry["value"])) for entry in (await self._post("kv/range", bounds)).get("kvs", [])}
+
+    async def add_revoked(self, worker: int) -> None:
+        await self._post("kv/put", {"key": _encode(f"{_REVOKED_PREFIX}{worker}"), "value": _encode(str(worker))})

@@ -1,0 +1,298 @@
+"""One term of leadership: collects, seals, weighs, stores and commits round after round."""
+
+import asyncio
+import logging
+import statistics
+import time
+from collections import Counter, deque
+from collections.abc import Callable, Set
+
+import msgspec
+import numpy as np
+
+from pullpush.config import Config
+from pullpush.errors import RunFailedError, UnavailableError
+from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, gather_all, race, start_task
+from pullpush.protocol.messages import (
+    AggregatorReport,
+    Announcement,
+    Placement,
+    PrepareReply,
+    ReducePlan,
+    RunStatus,
+    WorkerReport,
+)
+from pullpush.protocol.records import RoundTimings
+from pullpush.server.aggregator_links import AggregatorLinks
+from pullpush.server.attempt import Attempt
+from pullpush.server.commit_log import CommitLog
+from pullpush.server.fleet import Fleet
+from pullpush.server.placement import place_slices
+from pullpush.server.recovery import RunState, commit_record
+from pullpush.server.replica_group import ReplicaGroup
+from pullpush.server.round_state import RoundState
+from pullpush.server.service import Service
+
+LINK_TIMEOUT_SECONDS = 0.7
+"""How long a new leader waits for all aggregators before it places the slices on those that answered."""
+REDUCE_TIMEOUT_SECONDS = 60.0
+EXCLUSION_SECONDS = 15.0
+PAUSE_SECONDS = 3.0
+"""A wait this much longer than planned is reported as a pause."""
+
+_logger = logging.getLogger(__name__)
+
+
+class Leader:
+    """`on_announcement` is called whenever `get_announcement` has news for the workers."""
+
+    def __init__(
+        self,
+        service: Service,
+        log: CommitLog,
+        replicas: ReplicaGroup,
+        epoch: int,
+        run: RunState,
+        connected: Set[int],
+        on_announcement: Callable[[], None],
+    ) -> None:
+        self._service, self._log, self._replicas, self._epoch, self.run = service, log, replicas, epoch, run
+        self._on_announcement = on_announcement
+        self._fleet = Fleet(connected)
+        self._links = AggregatorLinks(
+            service.transport, run.slicing.manifest, self.get_announcement, self._add_report, self._update_placement
+        )
+        self.changed = Signal()
+        self._round_seconds: deque[float] = deque(maxlen=9)
+        self._timing_tasks: set[asyncio.Task[None]] = set()
+        self._failure: str | None = None
+        self._is_finished = self._is_placed = False
+        self._open_round()
+
+    @property
+    def _config(self) -> Config:
+        return self._service.config
+
+    async def lead(self) -> None:
+        """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
+        await race(self._links.run(), self._commit_rounds())
+
+    def get_announcement(self) -> Announcement:
+        """Returns the announcement as of now."""
+        deadline_at = self._round.deadline_at
+        return Announcement(
+            epoch=self._epoch,
+            head=self.run.head.commit,
+            head_workers=self._head_workers,
+            placement=self._round.placement,
+            remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
+            attempt=self._attempt_id,
+            revoked=self.run.revoked,
+            failure=self._failure,
+        )
+
+    def get_status(self) -> RunStatus:
+        """Returns the state of the run and what it is waiting for."""
+        config, head, now = self._config, self.run.head.commit, time.monotonic()
+        is_overdue = now > (self._sealed_at if self._attempt_id else self._round.deadline_at or now) + PAUSE_SECONDS
+        is_short = len(self._fleet.connected | self._round.contributions.keys()) < config.quorum
+        is_paused = is_overdue or (is_short and not self._attempt_id)
+        reason = self._reason
+        if self._replicas.pending and (self._replicas.errors.keys() & self._replicas.pending or is_overdue):
+            reason = self._replicas.describe_wait()
+        lost = [server.name for server in config.get_servers("aggregator") if server.name not in self._links.live]
+        round_seconds = statistics.median(self._round_seconds) if self._round_seconds else None
+        status = RunStatus(
+            leader=self._service.name,
+            state="paused" if is_paused else "committing" if self._attempt_id else "collecting",
+            reason=reason if self._links.live else "no aggregator is reachable",
+            head=head,
+            rounds=config.run.rounds,
+            quorum=config.quorum,
+            worker_count=config.worker_count,
+            contribution_count=len(self._round.contributions),
+            connected_workers=Counter(config.worker_sites[worker] for worker in self._fleet.connected),
+            unreachable_servers=lost + sorted(self._replicas.errors),
+            revoked=sorted(self.run.revoked),
+            remaining_seconds=round_seconds and round_seconds * (config.run.rounds - head.schedule_round),
+        )
+        if self._failure:
+            return msgspec.structs.replace(status, state="failed", reason=self._failure)
+        if head.is_final:
+            state = "finished" if self._is_finished else "committing"
+            return msgspec.structs.replace(status, state=state, reason="the final round is committed")
+        return status
+
+    def add_worker_report(self, worker: int, report: WorkerReport) -> None:
+        """Takes a worker's report."""
+        self._fleet.add_report(worker, report, self._round.number)
+        if report.kind == "diverged":
+            self._round.refusals[worker] = "non-finite"
+            self.changed.notify()
+
+    async def revoke(self, worker: int) -> None:
+        """Durably revokes a worker. An attempt that is already sealed may still include it."""
+        await self._log.add_revoked(worker)
+        self.run.revoked |= {worker}
+        self._round.remove_worker(worker)
+        self._announce()
+
+    def _announce(self) -> None:
+        self._links.announce()
+        self._on_announcement()
+        self.changed.notify()
+
+    def _open_round(self) -> None:
+        head = self.run.head
+        self._round = RoundState(self._config, self.run.slicing, head.round + 1, head.next_deadline_seconds)
+        included = np.zeros(max((member.worker + 1 for member in head.sealed), default=0), bool)
+        included[[member.worker for member in head.sealed]] = True
+        self._head_workers = np.packbits(included, bitorder="little").tobytes()
+        self._attempt_id: str | None = None
+        self._failure_count = 0
+        self._opened_at = self._sealed_at = time.monotonic()
+        self._reason = "opening the round"
+        self._round.decide(self._opened_at, self._fleet.connected, self._fleet.connected)  # Starts the deadline.
+        self._update_placement()
+
+    def _update_placement(self) -> None:
+        if self._is_placed:
+            # After a failed exchange, owners move to the one site that is known to reach every aggregator.
+            owner_site = self._service.spec.site if self._failure_count else None
+            placement = place_slices(
+                self._config, self.run.slicing, self._links.live, self._round.placement, owner_site
+            )
+        else:
+            placement = Placement(incarnations=dict(self._links.live))
+        self._round.set_placement(placement, time.monotonic())
+        self._announce()
+
+    def _add_report(self, aggregator: str, report: AggregatorReport) -> None:
+        now = time.monotonic()
+        for receipt in report.receipts:
+            if receipt.worker not in self.run.revoked:
+                self._round.add_receipt(aggregator, receipt, now)
+        for refusal in report.refusals:
+            if (token := self._round.add_refusal(aggregator, refusal)) is not None:
+                self._links.discard(aggregator, token)
+        if report.receipts:
+            self.changed.notify()
+
+    async def _commit_rounds(self) -> None:
+        aggregator_count = len(self._config.get_servers("aggregator"))
+        await self.changed.wait_until(lambda: len(self._links.live) >= aggregator_count, LINK_TIMEOUT_SECONDS)
+        self._is_placed = True
+        self._update_placement()
+        try:
+            while not self.run.head.commit.is_final:
+                await self._commit_round()
+            await asyncio.gather(*self._timing_tasks)
+            self._is_finished = True
+        except RunFailedError as error:
+            _logger.error("%s", error)
+            self._failure = f"round {self._round.number}: {error}"
+            self._announce()
+        await asyncio.Future()
+
+    async def _wait_for_seal(self) -> None:
+        state, fleet = self._round, self._fleet
+        while True:
+            config = self._config
+            if state.config is not config:
+                state.config = config
+                self._update_placement()
+            had_deadline = state.deadline_at is not None
+            verdict = state.decide(
+                time.monotonic(), fleet.connected, fleet.get_expected(state.number, self.run.revoked)
+            )
+            self._reason = verdict.reason
+            if verdict.should_seal:
+                return
+            if not had_deadline and state.deadline_at is not None:
+                self._announce()
+            diverged_count = len(fleet.get_diverged() - state.contributions.keys())
+            if diverged_count > max(config.byzantine_count, config.worker_count - config.quorum):
+                raise RunFailedError(
+                    f"training diverged: {diverged_count} of {config.worker_count} workers keep reaching NaN, infinity "
+                    f"or overflow from the committed model (rule {config.algorithm.rule})"
+                )
+            await self.changed.wait(min(verdict.wait_seconds or 1, 1))
+
+    async def _commit_round(self) -> None:
+        state, run = self._round, self.run
+        while True:
+            await self._wait_for_seal()
+            self._sealed_at = time.monotonic()
+            inputs = run.head, state.placement, dict(state.contributions), run.history
+            attempt = await asyncio.to_thread(Attempt, self._config, run.slicing, self._epoch, *inputs)
+            weighed_at = time.monotonic()
+            if len(attempt.contributors) < self._config.quorum:
+                state.reject_sealed(attempt.sealed.keys(), len(attempt.contributors))
+            elif reply := await self._try_storing(attempt):
+                break
+        stored_at = time.monotonic()
+        self._reason = f"committing round {attempt.round} in the commit log"
+        round_seconds = statistics.median([*self._round_seconds, stored_at - self._opened_at])
+        record = attempt.create_record(reply, state.refusals, run.revoked, round_seconds)
+        await commit_record(self._log, self._replicas, self._epoch, run.head, record)
+        now = time.monotonic()
+        self._round_seconds.append(now - self._opened_at)
+        timings = RoundTimings(
+            round=record.round,
+            worker_count=self._config.worker_count,
+            collect_seconds=self._sealed_at - self._opened_at,
+            weigh_seconds=weighed_at - self._sealed_at,
+            reduce_seconds=stored_at - weighed_at,
+            commit_seconds=now - stored_at,
+            sync_seconds=None,
+            discarded_seconds=sum(member.train_seconds for member in record.sealed if not member.trust),
+            site_bytes={},
+        )
+        run.advance(record, attempt.weighing.history)
+        self._fleet.close_round(record.round, set(attempt.sealed))
+        self._open_round()
+        _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
+        task = start_task(self._store_timings(timings, attempt.count_site_bytes(self._service.spec.site)))
+        self._timing_tasks.add(task)
+        task.add_done_callback(self._timing_tasks.discard)
+
+    async def _try_storing(self, attempt: Attempt) -> PrepareReply | None:
+        """Returns the majority's reply, or None if the attempt had to be abandoned."""
+        orders = attempt.plan_reduction()
+        incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
+
+        async def reduce(name: str, plan: ReducePlan) -> None:
+            try:
+                await self._service.transport.call(name, "/reduce", plan, bool, idle_seconds=REDUCE_TIMEOUT_SECONDS)
+            except TRANSIENT_ERRORS:
+                self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
+                raise
+
+        async def watch_aggregators() -> PrepareReply:
+            await gather_all(reduce(name, plan) for name, plan in orders)
+            return await asyncio.Future()
+
+        async def watch_links() -> PrepareReply:
+            await self.changed.wait_until(lambda: not incarnations.items() <= self._links.live.items())
+            raise UnavailableError("an aggregator was lost")
+
+        self._attempt_id, self._reason = attempt.id, f"summing and storing {len(attempt.contributors)} contributions"
+        asyncio.get_running_loop().call_later(0.002, self._on_announcement)  # The orders go out ahead of it.
+        try:
+            storing = self._replicas.call_majority("/prepare", attempt.plan_preparation, PrepareReply)
+            return await race(watch_aggregators(), storing, watch_links())
+        except TRANSIENT_ERRORS as error:
+            _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)
+            self._attempt_id = None
+            self._failure_count += 1
+            self._update_placement()
+            await asyncio.sleep(RETRY_SECONDS)
+            return None
+
+    async def _store_timings(self, timings: RoundTimings, site_bytes: dict[str, int]) -> None:
+        sync, discarded = await self._fleet.measure_sync(timings.round)
+        discarded += timings.discarded_seconds
+        complete = msgspec.structs.replace(
+            timings, sync_seconds=sync, discarded_seconds=discarded, site_bytes=site_bytes
+        )
+        await self._replicas.store_timings(complete)

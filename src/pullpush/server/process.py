@@ -1,0 +1,46 @@
+"""Runs one server as the whole of a process."""
+
+import asyncio
+import json
+import logging
+import resource
+
+import uvloop
+from threadpoolctl import threadpool_limits
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.server.aggregator import Aggregator
+from pullpush.server.coordinator import Coordinator
+from pullpush.server.replica import Replica
+from pullpush.server.service import Service
+
+_SERVICES: dict[str, type[Service]] = {"aggregator": Aggregator, "coordinator": Coordinator, "replica": Replica}
+
+
+class _JsonFormatter(logging.Formatter):
+    def __init__(self, server: str) -> None:
+        super().__init__()
+        self._server = server
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {"time": round(record.created, 3), "level": record.levelname.lower(), "server": self._server}
+        return json.dumps(fields | {"message": super().format(record)})
+
+
+def run_server(config: Config, name: str) -> None:
+    """Serves until the process is killed, which is safe at any moment. Logs JSON lines to standard error."""
+    if name not in config.servers or config.servers[name].role not in _SERVICES:
+        raise ConfigError(f"{config.path}: there is no coordinator, aggregator or replica named {name!r}")
+    handler = logging.StreamHandler()
+    handler.setFormatter(_JsonFormatter(name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
+    threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
+
+    async def serve() -> None:
+        await _SERVICES[config.servers[name].role](config, name).serve()
+
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        runner.run(serve())

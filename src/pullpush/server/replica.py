@@ -1,0 +1,247 @@
+"""The replica: stores every round durably, serves reads, and catches up from its peers and the commit log."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.config import Config
+from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.protocol.concurrency import TRANSIENT_ERRORS, gather_all, race, start_task
+from pullpush.protocol.files import read_checked
+from pullpush.protocol.messages import PrepareReply, PrepareRequest, ReplicaStatus
+from pullpush.protocol.model_file import load_model
+from pullpush.protocol.model_state import ModelState, Slicing
+from pullpush.protocol.records import Commit, Record, RoundTimings
+from pullpush.protocol.sources import RECORD_BATCH_SIZE, ReplicaSource, Source, get_blob_path
+from pullpush.protocol.store import Store
+from pullpush.server.chain import Chain, write_snapshot
+from pullpush.server.log_factory import open_commit_log
+from pullpush.server.service import READER_ROLES, Call, Service
+
+SYNC_SECONDS = 1.0
+SCRUB_PAUSE_SECONDS = 10.0
+MAX_INLINE_LAG = 8
+"""A replica this many rounds behind catches up inside the leader's request; further behind, in the background."""
+
+_Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
+
+
+class Replica(Service):
+    """After a start it acknowledges nothing, and its head counts for nothing, until it has caught up."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        super().__init__(config, name)
+        self._store = Store(config.get_data_directory(name))
+        self._peers = ReplicaSource(self.transport, self.spec.site, excluded=name)
+        self._chain = Chain(self._store, self._peers)
+        self._log = open_commit_log(self)
+        self._is_ready = False
+        self._problem: str | None = "starting"
+        self._damage: str | None = None
+        self.add_route("status", self._handle_status, READER_ROLES)
+        self.add_route("records", self._handle_records, READER_ROLES)
+        self.add_route("aggregate", self._handle_aggregate, READER_ROLES)
+        self.add_route("snapshot", self._handle_snapshot, READER_ROLES)
+        self.add_route("timings", self._handle_timings, READER_ROLES)
+        self.add_route("filter", self._handle_filter, ["coordinator"])
+        self.add_route("initialize", self._handle_initialize, ["coordinator"])
+        self.add_route("prepare", self._handle_prepare, ["coordinator"])
+        self.add_route("commit", self._handle_commit, ["coordinator"])
+        self.add_route("add-timings", self._handle_add_timings, ["coordinator"])
+
+    async def run(self) -> None:
+        await race(self._follow_peers(), self._scrub())
+
+    async def _change_chain(self, change: Callable[[], Awaitable[_Result]]) -> _Result:
+        async def change_under_lock() -> _Result:
+            async with self._chain.lock:
+                try:
+                    result = await change()
+                except OSError as error:
+                    self._problem = f"cannot write to {self._store.directory}: {error.strerror}"
+                    raise UnavailableError(self._problem) from error
+                self._problem = None
+                return result
+
+        return await asyncio.shield(start_task(change_under_lock()))
+
+    async def _follow_peers(self) -> None:
+        while True:
+            try:
+                await self._synchronize()
+            except TRANSIENT_ERRORS as error:
+                if self._problem != (problem := str(error)):
+                    _logger.warning("%s", problem)
+                self._problem = problem
+            await asyncio.sleep(SYNC_SECONDS if self._is_ready else SYNC_SECONDS / 10)
+
+    async def _synchronize(self) -> None:
+        """Reaches the newest record that the log or a reachable peer has."""
+        chain = self._chain
+        if not chain.is_loaded:
+            await self._change_chain(chain.load)
+        log_read = start_task(self._log.read_head())
+        statuses = list((await self._peers.read_statuses()).values())
+        heads = [status.head for status in statuses if status]
+        try:
+            heads.insert(0, await log_read)
+        except UnavailableError:
+            if not all(statuses):  # Only the log, or all peers together, know of every round that was exposed.
+                raise
+        target = max(filter(None, heads), key=lambda record: record.round, default=None)
+        if target and target != chain.head and target.round >= chain.head_round:
+            # The leader normally delivers a record first, which saves fetching its aggregate across sites.
+            await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 * self._is_ready)
+            try:
+                await self._change_chain(lambda: chain.advance(target))
+            except IntegrityError:
+                await self._resolve_conflict()
+                raise
+        if not self._is_ready:
+            _logger.info("caught up at round %d", chain.head_round)
+            self._is_ready, self._problem = True, None
+            chain.changed.notify()
+
+    async def _resolve_conflict(self) -> None:
+        head = self._chain.head
+        if head is None:
+            return
+        others = []
+        for name in self._peers.list_replicas():
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                others += await self.transport.call(
+                    name, "/records", (head.round, head.round), list[Record], idle_seconds=3
+                )
+        if any(record != head and others.count(record) >= self.config.replica_majority for record in others):
+            self._is_ready = False
+            if head.round == 0:
+                raise IntegrityError(f"{self._store.directory} belongs to another run; move it away")
+            await self._change_chain(self._chain.abandon_head)
+
+    async def _scrub(self) -> None:
+        while True:
+            await self._chain.changed.wait_until(lambda: self._is_ready and self._chain.head)
+            last_round = self._chain.head_round
+            with contextlib.suppress(OSError):
+                await self._chain.wait_for_snapshot()
+                self._damage = await self._chain.source.scrub(self._chain.slicing, last_round)
+            await asyncio.sleep(SCRUB_PAUSE_SECONDS)
+
+    async def _require_ready(self, record: Record | None) -> None:
+        await self._chain.changed.wait_until(lambda: self._is_ready, SYNC_SECONDS)
+        if not self._is_ready or (record and record.round > self._chain.head_round + MAX_INLINE_LAG):
+            raise UnavailableError(self._problem or f"catching up from round {self._chain.head_round}")
+
+    async def _open_source(self, call: Call, round_number: int) -> Source:
+        """Waits briefly for a round. A peer gets only what is intact here, so that repairs cannot form a cycle."""
+        if not await self._chain.changed.wait_until(lambda: self._chain.head_round >= round_number, 0.5):
+            if self._chain.is_loaded or call.peer.role != "replica":
+                raise UnavailableError(f"round {round_number} is not stored here yet")
+        return self._chain.source.local if call.peer.role == "replica" else self._chain.source
+
+    async def _open_blob(self, call: Call) -> tuple[Source, Commit, int]:
+        round_number, attempt, index = call.parse_blob()
+        source = await self._open_source(call, round_number)
+        commit = (await source.read_record(round_number)).commit
+        if commit.attempt != attempt:
+            raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
+        return source, commit, index
+
+    async def _handle_status(self, call: Call) -> ReplicaStatus:
+        if (min_round := await call.read_message(int | None)) is not None:  # type: ignore[arg-type]
+            await self._chain.changed.wait_until(lambda: self._chain.head_round >= min_round, SYNC_SECONDS)
+        free_bytes = shutil.disk_usage(self._store.directory).free if self._store.directory.is_dir() else 0
+        return ReplicaStatus(self._chain.head, self._is_ready, self._problem or self._damage, free_bytes)
+
+    async def _handle_records(self, call: Call) -> list[Record]:
+        first, last = await call.read_message(tuple[int, int])
+        if first < 0 or last - first >= RECORD_BATCH_SIZE:
+            raise RefusedError("malformed", f"ask for at most {RECORD_BATCH_SIZE} records, from round 0 on")
+        return await (await self._open_source(call, last)).read_records(first, last)
+
+    async def _handle_aggregate(self, call: Call) -> Bytes:
+        round_number, attempt, index = call.parse_blob()
+        if call.peer.role == "replica":
+            # The file is served without a record, which a committed attempt has not always reached. The peer checks
+            # the hash.
+            slicing = self._chain.slicing if self._chain.head else await self._read_slicing()
+            return await asyncio.to_thread(self._store.read_candidate, slicing, round_number, attempt, index)
+        source, commit, index = await self._open_blob(call)
+        if index >= len(commit.aggregate_hashes):
+            raise RefusedError("not-found", f"round {commit.round} has no slice {index}")
+        return await source.read_aggregate_slice(self._chain.slicing, commit, index)
+
+    async def _read_slicing(self) -> Slicing:
+        manifest = (await self._chain.source.local.read_record(0)).manifest
+        assert manifest is not None
+        return Slicing(manifest)
+
+    async def _handle_snapshot(self, call: Call) -> Bytes:
+        round_number, attempt, index = call.parse_blob()
+        if call.peer.role == "replica":
+            return await asyncio.to_thread(
+                read_checked, self._store.get_path(round_number, f"{attempt}.snapshot{index}")
+            )
+        source, commit, index = await self._open_blob(call)
+        if index not in self._chain.slicing.list_stored_parts(commit.round):
+            raise RefusedError("not-found", f"round {commit.round} has no snapshot part {index}")
+        if commit.round >= self._chain.head_round - 1:
+            await self._chain.wait_for_snapshot()
+        return await source.read_snapshot_part(commit, index)
+
+    async def _handle_filter(self, call: Call) -> Bytes:
+        round_number, attempt, _ = call.parse_blob()
+        return await asyncio.to_thread(read_checked, self._store.get_path(round_number, f"{attempt}.filter"))
+
+    async def _handle_timings(self, call: Call) -> list[RoundTimings]:
+        return await asyncio.to_thread(self._store.read_timings)
+
+    async def _handle_add_timings(self, call: Call) -> bool:
+        self._store.append_timings(await call.read_message(RoundTimings))
+        return True
+
+    async def _handle_initialize(self, call: Call) -> PrepareReply:
+        """Stores this host's copy of the initial model as the snapshot of round 0."""
+        record = await call.read_message(Record)
+        await self._require_ready(None)
+
+        def store_initial_model() -> None:
+            assert record.manifest is not None
+            path = self.config.resolve_path(self.config.run.initial_model)
+            state = ModelState(Slicing(record.manifest))
+            try:
+                state.load_tensors(load_model(path)[0])
+                state.check_hash(record.commit)
+            except (KeyError, ValueError, IntegrityError):
+                raise PullPushError(f"{path} differs from the leader's copy") from None
+            write_snapshot(self._store, state, record.commit)
+
+        await self._change_chain(lambda: asyncio.to_thread(store_initial_model))
+        return PrepareReply(record.commit.model_hash)
+
+    async def _handle_prepare(self, call: Call) -> PrepareReply:
+        request = msgspec.msgpack.decode((await call.read_body()).data, type=PrepareRequest)
+        await self._require_ready(request.parent)
+        payloads = await gather_all(
+            self.transport.fetch(name, get_blob_path("candidate", request.parent.round + 1, request.attempt, index))
+            for index, name in enumerate(request.aggregators)
+        )
+
+        async def prepare() -> PrepareReply:
+            await self._chain.advance(request.parent)
+            return await self._chain.prepare(request, payloads)
+
+        return await self._change_chain(prepare)
+
+    async def _handle_commit(self, call: Call) -> bool:
+        record = await call.read_message(Record)
+        await self._require_ready(record)
+        await self._change_chain(lambda: self._chain.advance(record))
+        return True

@@ -1,0 +1,167 @@
+"""The server side of the transport: mutual TLS, authorization by role, and error replies."""
+
+import asyncio
+import logging
+import socket
+import time
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.config import Config
+from pullpush.errors import ConfigError, PullPushError, RefusedError
+from pullpush.protocol.concurrency import race
+from pullpush.protocol.credentials import Identity, create_tls_context
+from pullpush.protocol.messages import PROTOCOL_VERSION
+from pullpush.protocol.transport import (
+    CHUNK_SIZE,
+    MAX_MESSAGE_BYTES,
+    VERSION_HEADER,
+    WEBSOCKET_PING_SECONDS,
+    Transport,
+    enable_dead_peer_detection,
+    iterate_chunks,
+    read_into,
+)
+
+SERVER_ROLES = ("coordinator", "aggregator", "replica")
+READER_ROLES = (*SERVER_ROLES, "operator")
+MAX_REQUESTS_PER_WORKER = 64
+
+_Message = TypeVar("_Message")
+_logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Call:
+    """One authorized request. `arguments` are the path segments after the first."""
+
+    request: web.BaseRequest
+    peer: Identity
+    arguments: list[str]
+
+    async def read_body(self) -> Bytes:
+        """Returns the body of a request from a server or from the operator."""
+        return await read_into(self.request.content, np.empty(self.request.content_length or 0, np.uint8))
+
+    async def read_message(self, message_type: type[_Message]) -> _Message:
+        """Returns the decoded body. An empty one is None."""
+        return msgspec.msgpack.decode((await self.read_body()).data or b"\xc0", type=message_type)
+
+    def parse_blob(self) -> tuple[int, str, int]:
+        """Returns the round, the attempt and the index that the path names."""
+        round_number, attempt, index = msgspec.convert(self.arguments, tuple[int, str, int], strict=False)
+        if round_number < 0 or index < 0 or not (attempt.isascii() and attempt.replace("-", "").isalnum()):
+            raise RefusedError("malformed", "the path must be /<kind>/<round>/<attempt>/<index>")
+        return round_number, attempt, index
+
+    async def accept_websocket(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> web.WebSocketResponse:
+        """Upgrades the connection."""
+        websocket = web.WebSocketResponse(
+            timeout=0.2, heartbeat=WEBSOCKET_PING_SECONDS, compress=False, max_msg_size=max_message_bytes
+        )
+        await websocket.prepare(self.request)
+        return websocket
+
+
+Handler = Callable[[Call], Awaitable[object]]
+
+
+class Service(ABC):
+    """One server process. A handler returns a message, a payload (sent as it is) or a finished response."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        self.name, self.spec = name, config.servers[name]
+        self.identity = Identity(self.spec.role, name)
+        self.transport = Transport(config, self.identity)
+        self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
+        self._request_counts: Counter[Identity] = Counter()
+        self.add_route("ping", self._handle_ping, ["operator"])
+        self.add_route("probe", self._handle_probe, ["operator"])
+
+    @property
+    def config(self) -> Config:
+        """The newest valid version of the cluster file."""
+        return self.transport.config
+
+    @abstractmethod
+    async def run(self) -> None:
+        """Does the role's background work. Never returns."""
+
+    def add_route(self, name: str, handler: Handler, roles: Collection[str]) -> None:
+        """Lets peers with one of `roles` call paths whose first segment is `name`."""
+        self._routes[name] = handler, roles
+
+    def get_worker_index(self, call: Call, revoked: Collection[int]) -> int:
+        """Returns the calling worker's index. Refuses one that is unknown or revoked."""
+        index = int(call.peer.name)
+        if index >= self.config.worker_count:
+            raise RefusedError("unknown-worker", f"{self.name}'s cluster file has {self.config.worker_count} workers")
+        if index in revoked:
+            raise RefusedError("revoked", f"the operator revoked worker {index}")
+        return index
+
+    async def serve(self) -> None:
+        """Listens and runs until cancelled."""
+        context = create_tls_context(self.config, self.identity, is_server=True)
+        context.num_tickets = 0
+        address = self.spec.listen_host or self.spec.host, self.spec.listen_port or self.spec.port
+        try:
+            listener = socket.create_server(address, family=socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+        except OSError as error:
+            raise ConfigError(f"{self.name} cannot listen on {address[0]}:{address[1]}: {error.strerror}") from None
+        enable_dead_peer_detection(listener)
+        handler = web.Server(
+            self._dispatch,
+            handler_cancellation=True,
+            access_log=None,
+            keepalive_timeout=600,
+            read_bufsize=CHUNK_SIZE,
+            auto_decompress=False,
+        )
+        await asyncio.get_running_loop().create_server(handler, sock=listener, ssl=context, backlog=8192)
+        _logger.info("listening on %s:%d", *address)
+        await race(self.run(), self.transport.follow_config())
+
+    async def _dispatch(self, request: web.BaseRequest) -> web.StreamResponse:
+        certificate = request.get_extra_info("peercert")
+        if not certificate:  # The connection has already closed.
+            return web.Response(status=400)
+        peer = Identity(*certificate["subject"][0][0][1].split(":"))
+        route, *arguments = request.path[1:].split("/")
+        handler, roles = self._routes.get(route, (None, ()))
+        self._request_counts[peer] += 1
+        try:
+            if handler is None or peer.role not in roles:
+                raise RefusedError("forbidden", f"role {peer.role} may not call this path on {self.name}")
+            if (version := request.headers.get(VERSION_HEADER, "none")) != str(PROTOCOL_VERSION):
+                raise RefusedError("version", f"{self.name} speaks protocol {PROTOCOL_VERSION}, not {version[:20]}")
+            if peer.role == "worker" and self._request_counts[peer] > MAX_REQUESTS_PER_WORKER:
+                raise RefusedError("busy", f"a worker may have {MAX_REQUESTS_PER_WORKER} requests in flight")
+            reply = await handler(Call(request, peer, arguments))
+        except RefusedError as error:
+            return web.Response(status=409, body=msgspec.json.encode((error.reason, error.detail)))
+        except msgspec.DecodeError as error:
+            return web.Response(status=409, body=msgspec.json.encode(("malformed", str(error)[:200])))
+        except (PullPushError, OSError) as error:
+            return web.Response(status=503, text=str(error))
+        finally:
+            self._request_counts[peer] -= 1
+        if isinstance(reply, web.StreamResponse):
+            return reply
+        if isinstance(reply, np.ndarray):
+            return web.Response(body=iterate_chunks(reply), headers={"Content-Length": str(len(reply))})
+        return web.Response(body=msgspec.msgpack.encode(reply))
+
+    async def _handle_ping(self, call: Call) -> float:
+        return time.time()
+
+    async def _handle_probe(self, call: Call) -> int:
+        return len(await call.read_body())

@@ -1,0 +1,240 @@
+"""A worker's network side. It runs on a background event loop, so that training never blocks it."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import numpy as np
+from aiohttp import ClientWebSocketResponse, WSMsgType
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.config import Config
+from pullpush.errors import ConfigError, PullPushError, RefusedError, RunFailedError, UnavailableError
+from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, maintain_tasks, race, start_task
+from pullpush.protocol.credentials import Identity
+from pullpush.protocol.messages import Announcement, ContributionHeader, JoinReply, Placement, WorkerReport
+from pullpush.protocol.model_state import Slicing
+from pullpush.protocol.records import Commit
+from pullpush.protocol.sources import get_blob_path
+from pullpush.protocol.transport import CONTRIBUTION_HEADER, Transport
+
+MAX_TRANSFER_COUNT = 16
+DOWNLOAD_IDLE_SECONDS = 30.0
+_FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
+_WARNING_SECONDS = 30.0
+
+_logger = logging.getLogger(__name__)
+
+
+class Connection:
+    """Follows the leader, and retries every transfer until it succeeds or no longer matters.
+
+    The training thread may read `announcement` and `due_at` at any time; each is replaced whole.
+    """
+
+    def __init__(self, config: Config, index: int) -> None:
+        self.transport = Transport(config, Identity("worker", str(index)))
+        self._index, self._site = index, config.worker_sites[index]
+        self.announcement: Announcement | None = None
+        """The newest round ever announced. It never goes back."""
+        self.opened_at = 0.0
+        self.due_at = float("inf")
+        """When the open round's contribution must have arrived, on this machine's monotonic clock."""
+        self.refusal: str | None = None
+        self._leaders: dict[str, tuple[Announcement, ClientWebSocketResponse]] = {}
+        self._leader_name = ""
+        self._error: PullPushError | None = None
+        self._last_problem = "no coordinator leads the run"
+        self._changed = Signal()
+        self._upload_slots, self._download_slots = (asyncio.Semaphore(MAX_TRANSFER_COUNT) for _ in range(2))
+        self._slicing: Slicing | None = None
+        self._buffers: list[Bytes] = []
+        self._prefetched: tuple[str, list[asyncio.Task[Bytes]]] = "", []
+        self._prefetch_round: int | None = None
+        start_task(self.transport.follow_config())
+        start_task(maintain_tasks(self._list_coordinators, self._subscribe))
+
+    def _list_coordinators(self) -> list[str]:
+        return [server.name for server in self.transport.config.get_servers("coordinator")]
+
+    async def _subscribe(self, name: str) -> None:
+        try:
+            async with self.transport.subscribe(name, "/subscribe") as websocket:
+                while (message := await websocket.receive()).type == WSMsgType.BINARY:
+                    announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
+                    self._leaders.pop(name, None)
+                    if announcement:
+                        self._leaders[name] = announcement, websocket
+                    self._follow_leader(name)
+        except UnavailableError as error:
+            self._last_problem = str(error)
+            # A refused upgrade has no body, so a plain request asks for the reason.
+            if getattr(error.__cause__, "status", None) == 409:
+                await self._call_join(name)
+        finally:
+            if self._leaders.pop(name, None):
+                self._follow_leader(name)
+
+    def _follow_leader(self, sender: str) -> None:
+        """Adopts the announcement of the connected coordinator with the highest round and epoch."""
+        if not self._leaders:
+            return
+        name = max(self._leaders, key=lambda each: (self._leaders[each][0].head.round, self._leaders[each][0].epoch))
+        announcement, previous, now = self._leaders[name][0], self.announcement, time.monotonic()
+        if previous and announcement.head.round <= previous.head.round and announcement.head != previous.head:
+            return
+        if previous is None or announcement.head.round > previous.head.round:
+            self.opened_at, self.due_at = now, float("inf")
+        if announcement.remaining_seconds is not None and name == sender:
+            self.due_at = min(self.due_at, now + announcement.remaining_seconds)
+        self.announcement, self._leader_name = announcement, name
+        if announcement.failure:
+            self._error = RunFailedError(announcement.failure)
+        elif self._index in announcement.revoked:
+            self._error = RunFailedError(f"the operator revoked worker {self._index}")
+        self._start_prefetch()
+        self._changed.notify()
+
+    async def wait_for_head(self, min_round: int, *, or_refusal: bool = False) -> Announcement:
+        """Returns the announcement once round `min_round` is committed. Raises if the run cannot go on."""
+
+        def is_done() -> bool:
+            is_committed = self.announcement is not None and self.announcement.head.round >= min_round
+            return bool(self._error or is_committed or (or_refusal and self.refusal == "non-finite"))
+
+        while not await self._changed.wait_until(is_done, _WARNING_SECONDS):
+            if not self._leaders:
+                _logger.warning("worker %d is waiting: %s", self._index, self._last_problem)
+        if self._error:
+            raise self._error
+        assert self.announcement is not None
+        return self.announcement
+
+    async def _call_join(self, name: str) -> JoinReply:
+        try:
+            return await self.transport.call(name, "/join", None, JoinReply, idle_seconds=5)
+        except RefusedError as error:
+            if error.reason in ("revoked", "version"):
+                self._error = (RunFailedError if error.reason == "revoked" else ConfigError)(error.detail)
+                self._changed.notify()
+            raise
+
+    async def join(self) -> JoinReply:
+        """Returns the manifest and the commits since the newest snapshot, none older than an announced one."""
+        while True:
+            announcement = await self.wait_for_head(0)
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                reply = await self._call_join(self._leader_name)
+                if reply.commits[-1].round >= announcement.head.round:
+                    return reply
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def report(self, report: WorkerReport) -> None:
+        """Sends a report to the leader, if there is one."""
+        if leader := self._leaders.get(self._leader_name):
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(1):
+                    await leader[1].send_bytes(msgspec.msgpack.encode(report))
+
+    def _get_route(self, select: Callable[[Placement], str]) -> tuple[str, str] | None:
+        """Returns an aggregator and its incarnation, or None while no slices are placed."""
+        if self.announcement is None or self._site not in (placement := self.announcement.placement).sites:
+            return None
+        return select(placement), placement.incarnations[select(placement)]
+
+    async def upload(self, header: ContributionHeader, index: int, payload: Bytes, held_at: dict[int, float]) -> None:
+        """Keeps a slice on its aggregator, sending it again when that changes. Cancel it after the commit.
+
+        `held_at[index]` receives the time of the first acknowledgement.
+        """
+        headers = {CONTRIBUTION_HEADER: msgspec.json.encode(header).decode()}
+
+        def get_route() -> tuple[str, str] | None:
+            return self._get_route(lambda placement: placement.get_upload_target(self._site, index))
+
+        async def send(name: str) -> object:
+            while True:
+                try:
+                    async with (
+                        self._upload_slots,
+                        self.transport.request(name, f"/contribute/{index}", payload, headers=headers) as response,
+                    ):
+                        await response.read()
+                    if self.refusal not in _FINAL_REFUSALS:
+                        self.refusal = None
+                    held_at.setdefault(index, time.monotonic())
+                    break
+                except RefusedError as error:
+                    self.refusal = error.reason
+                    self._changed.notify()
+                    if error.reason in _FINAL_REFUSALS:
+                        break
+                except UnavailableError:
+                    pass
+                await asyncio.sleep(3 * RETRY_SECONDS)
+            return await asyncio.Future()
+
+        while True:
+            route = get_route()
+            moved = self._changed.wait_until(lambda: get_route() != route)  # noqa: B023 - awaited in this iteration
+            await (race(moved, send(route[0])) if route else moved)
+
+    async def enable_prefetch(self, slicing: Slicing, round_number: int) -> None:
+        """Downloads the aggregate of `round_number` as soon as it is sealed. The previous one must be applied."""
+        if not self._buffers:
+            self._buffers = [np.empty(slicing.get_aggregate_size(index), np.uint8) for index in slicing.indices]
+        self._prefetch_round = round_number
+        self._start_prefetch()
+
+    def _start_prefetch(self) -> None:
+        announcement = self.announcement
+        if not (announcement and announcement.attempt and announcement.head.round + 1 == self._prefetch_round):
+            return
+        if announcement.attempt == self._prefetched[0] or self._site not in announcement.placement.sites:
+            return
+        for task in self._prefetched[1]:
+            task.cancel()
+        paths = (get_blob_path("candidate", self._prefetch_round, announcement.attempt, i) for i in itertools.count())
+        transfers = zip(announcement.placement.sites[self._site], paths, self._buffers, strict=False)
+        self._prefetched = announcement.attempt, [start_task(self._fetch(*transfer)) for transfer in transfers]
+
+    async def _fetch(self, name: str, path: str, output: Bytes | None = None) -> Bytes:
+        async with self._download_slots:
+            return await self.transport.fetch(name, path, output=output, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+
+    async def download(self, kind: str, commit: Commit, index: int) -> Bytes:
+        """Returns a committed blob, through this site's aggregator for the slice or, failing that, another."""
+
+        def select(placement: Placement) -> str:
+            return placement.sites[self._site][index % len(placement.owners)]
+
+        async def abort_if_lost(name: str) -> Bytes:
+            await self._changed.wait_until(
+                lambda: self._error or (self.announcement and name not in self.announcement.placement.incarnations)
+            )
+            raise self._error or UnavailableError(f"{name} was lost")
+
+        async def await_prefetch(task: Awaitable[Bytes]) -> Bytes:
+            return await task
+
+        attempt, tasks = self._prefetched
+        prefetch = tasks[index] if (kind, commit.attempt) == ("aggregate", attempt) else None
+        path = get_blob_path(kind, commit.round, commit.attempt, index)
+        for try_count in itertools.count():
+            if prefetch and prefetch.done() and not prefetch.cancelled() and not prefetch.exception():
+                return prefetch.result()
+            await self._changed.wait_until(lambda: self._error or self._get_route(select))
+            if self._error:
+                raise self._error
+            assert self.announcement is not None
+            names = [select(self.announcement.placement), *self.announcement.placement.incarnations]
+            name = names[try_count // 2 % len(names)]
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                transfer = await_prefetch(prefetch) if prefetch and not prefetch.done() else self._fetch(name, path)
+                return await race(transfer, abort_if_lost(name))
+            await asyncio.sleep(RETRY_SECONDS)
+        raise AssertionError
