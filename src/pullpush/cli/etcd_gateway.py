@@ -2,8 +2,10 @@
 
 import contextlib
 import http.client
+import itertools
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from pullpush.config import Config, ServerSpec
@@ -35,8 +37,18 @@ class EtcdGateway:
             raise UnavailableError(f"{member.name} refused {path}: {body.strip()}")
         return json.loads(body)
 
-    def get_cluster_id(self, member: ServerSpec) -> str | None:
-        """Returns the id of the member's cluster if a linearizable read shows that it is a voter with a quorum."""
+    def check_voting(self, member: ServerSpec) -> None:
+        """Raises UnavailableError unless a linearizable read shows that the member is a voter with a quorum."""
+        self.call(member, "kv/range", {"key": "AA=="})
+
+    def is_voting(self, member: ServerSpec) -> bool:
+        """Returns whether `check_voting` passes."""
         with contextlib.suppress(UnavailableError):
-            return str(self.call(member, "kv/range", {"key": "AA=="})["header"]["cluster_id"])
-        return None
+            self.check_voting(member)
+            return True
+        return False
+
+    def find_quorum_member(self, members: Sequence[ServerSpec]) -> ServerSpec | None:
+        """Asks all members at once, and returns the first voter with a quorum."""
+        with ThreadPoolExecutor() as pool:
+            return next(itertools.compress(members, pool.map(self.is_voting, members)), None)

@@ -15,18 +15,17 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
 from yarl import URL
 
 from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.topology import find_etcd
+from pullpush.cli.topology import find_etcd, get_replica_client_identity
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol import files
-from pullpush.protocol.credentials import ETCD_AUTHORITY, OPERATOR, Identity, get_credentials_path
+from pullpush.protocol.credentials import ETCD_AUTHORITY, Identity, get_credentials_path
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.transport import Transport
 
@@ -36,14 +35,18 @@ _HEALTHY_POLL_SECONDS = 2.0
 _TIMING_FLAGS = ("--heartbeat-interval=100", "--election-timeout=1000", "--pre-vote")
 
 
-def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
-    """Returns the identity with which a member asks the replicas: a server of its host, or else the operator."""
-    local = (each for each in config.servers.values() if each.host == member.host and each.role != "etcd")
-    return next((Identity(server.role, server.name) for server in local), OPERATOR)
+def request_reset(config: Config, name: str) -> None:
+    """Makes a member of this host start a new cluster, which the others then join. Refuses if etcd has a quorum."""
+    if member := EtcdGateway(config, Identity("etcd", name)).find_quorum_member(config.get_servers("etcd")):
+        raise ConfigError(
+            f"etcd has a quorum ({member.name} answers), so members that lost a disk rejoin by themselves"
+        )
+    path = _get_reset_path(config, name)
+    files.create_directory(path.parent)
+    files.write_durably(path, [])
 
 
-def get_reset_path(config: Config, name: str) -> Path:
-    """Returns the file whose existence makes a member start a new cluster."""
+def _get_reset_path(config: Config, name: str) -> Path:
     return config.get_data_directory(name).with_name(f"{name}.reset")
 
 
@@ -60,7 +63,7 @@ class EtcdMember:
 
     def __init__(self, config: Config, name: str) -> None:
         self.config, self.spec = config, config.servers[name]
-        self.directory, self._reset_path = config.get_data_directory(name), get_reset_path(config, name)
+        self.directory, self._reset_path = config.get_data_directory(name), _get_reset_path(config, name)
         self._identity = Identity("etcd", name)
         self._gateway = EtcdGateway(config, self._identity)
         self._last_message = ""
@@ -142,9 +145,7 @@ class EtcdMember:
 
     def _find_quorum_peer(self) -> ServerSpec | None:
         peers = [member for member in self.config.get_servers("etcd") if member.name != self.spec.name]
-        with ThreadPoolExecutor() as pool:
-            cluster_ids = pool.map(self._gateway.get_cluster_id, peers)
-            return next((peer for peer, cluster_id in zip(peers, cluster_ids, strict=True) if cluster_id), None)
+        return self._gateway.find_quorum_member(peers)
 
     def _add_as_learner(self, peer: ServerSpec) -> dict[str, str]:
         """Replaces this member's old id with a learner's. Returns the peer URL of every member by name."""
@@ -162,15 +163,15 @@ class EtcdMember:
         while process.poll() is None:
             if self._reset_path.exists():
                 return True
-            is_voting = self._gateway.get_cluster_id(self.spec) is not None
+            is_voting = self._gateway.is_voting(self.spec)
             if not is_voting and (peer := self._find_quorum_peer()):
                 with contextlib.suppress(UnavailableError):  # etcd refuses to promote a learner that is behind
                     members = self._gateway.call(peer, "cluster/member/list", {})["members"]
-                    own = [member for member in members if _get_peer_url(self.spec) in member["peerURLs"]]
-                    if not own:
+                    own_id = self._gateway.call(self.spec, "maintenance/status", {})["header"]["member_id"]
+                    if not (own := [member for member in members if member["ID"] == own_id]):
                         return True
-                    if own[0].get("isLearner") and own[0].get("clientURLs"):
-                        self._gateway.call(peer, "cluster/member/promote", {"ID": own[0]["ID"]})
+                    if own[0].get("isLearner"):
+                        self._gateway.call(peer, "cluster/member/promote", {"ID": own_id})
                         self._log("caught up and promoted to a voting member")
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(_HEALTHY_POLL_SECONDS if is_voting else _POLL_SECONDS)

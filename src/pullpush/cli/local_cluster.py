@@ -12,13 +12,13 @@ from typing import Self
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.cli.etcd_gateway import EtcdGateway
 from pullpush.cli.processes import stop_processes
+from pullpush.cli.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.topology import create_server_process, plan_servers
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import create_credentials
 
 LOOPBACK = "127.0.0.1"
-CLUSTER_FILE_NAME = "cluster.toml"
 SITE_NAMES = string.ascii_lowercase
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a server that is restarting.
@@ -141,10 +141,10 @@ class LocalCluster:
             while not self._is_ready(name):
                 for process in self.processes.values():
                     if not process.is_running:
-                        raise UnavailableError(f"{process.name} exited; its log ends:\n{process.read_log_tail()}")
+                        raise UnavailableError(f"{process.name} exited\n{process.read_log_tail()}")
                 if time.monotonic() > deadline:
                     tail = self.processes[name].read_log_tail()
-                    raise UnavailableError(f"{name} is not ready after {timeout_seconds:g} s; its log ends:\n{tail}")
+                    raise UnavailableError(f"{name} is not ready after {timeout_seconds:g} s\n{tail}")
                 time.sleep(0.05)
 
     def stop(self) -> None:
@@ -157,7 +157,7 @@ class LocalCluster:
     def _is_ready(self, name: str) -> bool:
         server = self.config.servers[name]
         if server.role == "etcd":
-            return EtcdGateway(self.config).get_cluster_id(server) is not None
+            return EtcdGateway(self.config).is_voting(server)
         with contextlib.suppress(OSError), socket.create_connection((server.host, server.port), timeout=1):
             return True
         return False

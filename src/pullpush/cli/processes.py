@@ -1,12 +1,13 @@
 """Child processes that can be restarted and that never outlive the process that started them."""
 
 import contextlib
+import fcntl
 import functools
 import os
 import signal
 import subprocess
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.errors import ConfigError
@@ -42,6 +43,7 @@ class ManagedProcess:
         self.environment, self.niceness = dict(environment or {}), niceness
         self._process: subprocess.Popen[bytes] | None = None
         self._guard: subprocess.Popen[bytes] | None = None
+        self._log_offset = 0
 
     @property
     def pid(self) -> int:
@@ -66,6 +68,7 @@ class ManagedProcess:
             if self.log_path:
                 self.log_path.parent.mkdir(parents=True, exist_ok=True)
                 log = stack.enter_context(self.log_path.open("ab"))
+                self._log_offset = log.tell()
             null = subprocess.DEVNULL
             self._guard = subprocess.Popen(
                 _GUARD_COMMAND, stdin=_get_guard_pipe(), stdout=null, stderr=null, process_group=0
@@ -106,15 +109,13 @@ class ManagedProcess:
             guard.wait()
 
     def read_log_tail(self, line_count: int = 15) -> str:
-        """Returns the last lines of the log, for error messages."""
-        return read_tail(self.log_path, line_count) if self.log_path else ""
-
-
-def read_tail(path: Path, line_count: int) -> str:
-    """Returns the last lines of a text file."""
-    with path.open("rb") as file:
-        file.seek(max(0, path.stat().st_size - 8192))
-        return "\n".join(file.read().decode(errors="replace").splitlines()[-line_count:])
+        """Returns the last lines that the latest start wrote to the log, for error messages."""
+        if not self.log_path:
+            return ""
+        with self.log_path.open("rb") as file:
+            file.seek(max(self._log_offset, self.log_path.stat().st_size - 8192))
+            lines = file.read().decode(errors="replace").splitlines()[-line_count:]
+        return "\n".join([f"The end of {self.log_path}:", *(f"  {line}" for line in lines)]) if lines else ""
 
 
 def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float = STOP_TIMEOUT_SECONDS) -> None:
@@ -125,3 +126,15 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
     for process in processes:
         process.wait(max(0.0, deadline - time.monotonic()))
         process.kill()
+
+
+@contextlib.contextmanager
+def hold_lock(path: Path, holder: str) -> Iterator[None]:
+    """Holds an exclusive lock, which ends with this process. Raises ConfigError, naming `holder`, if it is taken."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigError(f"{holder} is already running and holds {path}") from None
+        yield

@@ -1,14 +1,17 @@
 """The default placement of servers on hosts, and the processes that a cluster file describes."""
 
 import itertools
+import os
 import shutil
 import sys
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.cli.processes import ManagedProcess
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError
+from pullpush.protocol.credentials import OPERATOR, Identity
 
 REPLICA_COUNT = 3
 WORKER_NICENESS = 10
@@ -59,6 +62,20 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
     return ManagedProcess(name, [sys.executable, "-P", "-m", module, str(config.path), name], log_path)
 
 
+def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
+    """Returns the identity with which an etcd member asks the replicas: a server of its host or the operator."""
+    local = (each for each in config.servers.values() if each.host == member.host and each.role != "etcd")
+    return next((Identity(server.role, server.name) for server in local), OPERATOR)
+
+
+def get_worker_indices(config: Config) -> dict[str, list[int]]:
+    """Returns the worker indices of each host."""
+    indices, host_indices = itertools.count(), defaultdict[str, list[int]](list)
+    for group in config.document.workers:
+        host_indices[group.host] += itertools.islice(indices, group.count)
+    return dict(host_indices)
+
+
 def get_worker_environment(config: Config, index: int, local_indices: Sequence[int]) -> dict[str, str]:
     """Returns the variables that tell a worker who it is. `local_indices` are the workers of its host."""
     values = {
@@ -69,5 +86,27 @@ def get_worker_environment(config: Config, index: int, local_indices: Sequence[i
         "WORLD_SIZE": config.worker_count,
         "LOCAL_RANK": local_indices.index(index),
         "LOCAL_WORLD_SIZE": len(local_indices),
+        "OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", max(1, _get_core_count() // len(local_indices))),
+        "PYTHONUNBUFFERED": 1,
     }
     return {name: str(value) for name, value in values.items()}
+
+
+def create_worker_processes(
+    config: Config, indices: Sequence[int], command: Sequence[str], log_directory: Path | None
+) -> list[ManagedProcess]:
+    """Returns one copy of `command` per worker index, not yet started, at a lower priority than the servers."""
+    return [
+        ManagedProcess(
+            f"worker-{index}",
+            command,
+            log_directory / f"worker-{index}.log" if log_directory else None,
+            get_worker_environment(config, index, indices),
+            niceness=WORKER_NICENESS,
+        )
+        for index in indices
+    ]
+
+
+def _get_core_count() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1

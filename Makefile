@@ -1,0 +1,45 @@
+# Each target sets up what it needs: the virtual environment in .venv/ and, for the tests, etcd in .tools/.
+# ARGS goes to the demo or to pytest, as in `make demo ARGS="--rule mean"`.
+
+PYTHON ?= python3
+TORCH := torch==2.13.0
+BIN := .venv/bin
+INSTALLED := .venv/.installed
+CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc 2>/dev/null || echo auto)
+# Package lists of our own, so that apt needs no root.
+APT := apt-get -qq -o Dir::State::Lists="$$PWD/lists" -o Dir::Cache="$$PWD/cache"
+export PATH := $(PATH):$(CURDIR)/.tools/etcd/usr/bin
+
+.PHONY: demo test lint install etcd
+
+demo: $(INSTALLED)
+	$(BIN)/pullpush demo --byzantine 0.1 $(ARGS)
+
+test: $(INSTALLED) etcd
+	$(BIN)/pytest -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal $(ARGS)
+
+lint: $(INSTALLED)
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+install: $(INSTALLED)
+
+# PyPI's Linux wheel of torch is the CUDA build, of several GB. The CPU build comes from pip's configured sources or
+# else through uv, which knows PyTorch's own index; PyPI's wheel is the last resort.
+$(INSTALLED): pyproject.toml
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet "$(TORCH)+cpu" 2>/dev/null \
+		|| ($(BIN)/pip install --quiet uv && $(BIN)/uv pip install --python $(BIN)/python --torch-backend cpu "$(TORCH)") \
+		|| $(BIN)/pip install "$(TORCH)"
+	$(BIN)/pip install --quiet --editable ".[dev]"
+	touch $@
+
+etcd:
+	@command -v etcd >/dev/null \
+		|| (mkdir -p .tools/apt/lists/partial .tools/apt/cache && cd .tools/apt && $(APT) update \
+			&& $(APT) download etcd-server && dpkg-deb --extract etcd-server_*.deb ../etcd && rm -r ../apt) \
+		|| "$$(command -v micromamba || command -v mamba || echo conda)" create --quiet --yes \
+			--prefix "$(CURDIR)/.tools/etcd/usr" --override-channels --channel conda-forge etcd \
+		|| (echo "The tests need etcd 3.4 or later on PATH, or apt-get, micromamba, mamba or conda" >&2 && false)
+	@cd . && etcd --version

@@ -1,0 +1,88 @@
+"""Turns the options of `pullpush init` into a cluster file."""
+
+import itertools
+import sys
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import astuple, dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from pullpush.algorithm.settings import AlgorithmSettings, Rule
+from pullpush.cli.launch_record import parse_finish_by
+from pullpush.cli.topology import plan_servers
+from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
+from pullpush.errors import ConfigError
+
+DEFAULT_FIRST_PORT = 7400
+
+
+@dataclass(frozen=True)
+class ClusterPlan:
+    """The options as given; None where one was left out."""
+
+    servers: Sequence[str] | None
+    workers: Sequence[str] | None
+    workers_per_host: int | None
+    first_port: int | None
+    rounds: int | None
+    local_steps: int | None
+    quorum: int | None
+    rule: Rule | None
+    finish_by: str | None
+
+    def write_or_load(self, path: Path) -> Config:
+        """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
+        if not path.exists():
+            finish_by = parse_finish_by(self.finish_by, datetime.now(UTC)) if self.finish_by else None
+            config = Config(self._create_document(path, finish_by), path)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            config.document.save(path)
+            return config
+        config = Config.load(path)
+        if any(astuple(self)):
+            is_complete = self.servers and self.workers and self.rounds
+            has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
+            if not (
+                is_complete
+                and has_same_deadline
+                and self._create_document(path, config.run.finish_by) == config.document
+            ):
+                raise ConfigError(f"{path} exists and differs from these options; edit it and run `init` without them")
+            if config.run.finish_by:
+                print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
+        return config
+
+    def _create_document(self, path: Path, finish_by: datetime | None) -> ClusterFile:
+        if not (self.servers and self.workers and self.rounds):
+            raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds to write it")
+        site_hosts = _parse_host_lists("--servers", self.servers)
+        ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
+        use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
+        run = RunSettings(rounds=self.rounds, quorum=self.quorum, finish_by=finish_by)
+        return ClusterFile(
+            run=replace(run, local_steps=self.local_steps or run.local_steps),
+            algorithm=AlgorithmSettings(rule=self.rule) if self.rule else AlgorithmSettings(),
+            servers=plan_servers(site_hosts, use_etcd, lambda host: next(ports[host])),
+            workers=tuple(
+                WorkerGroup(host=host, site=site, count=self.workers_per_host or 1)
+                for site, hosts in _parse_host_lists("--workers", self.workers).items()
+                for host in hosts
+            ),
+        )
+
+
+def _parse_host_lists(option: str, values: Sequence[str]) -> dict[str, list[str]]:
+    site_hosts: dict[str, list[str]] = defaultdict(list)
+    for value in values:
+        site, _, text = value.partition("=")
+        if not (hosts := text.replace(",", " ").split()):
+            raise ConfigError(f"{option} {value}: expected SITE=HOST or SITE=HOST,HOST,...")
+        try:
+            site_hosts[msgspec.convert(site, Name)] += hosts
+        except msgspec.ValidationError:
+            raise ConfigError(f"{option} {value}: a site's name has lowercase letters, digits and hyphens") from None
+    return site_hosts

@@ -1,0 +1,90 @@
+"""The commands that deploy a run on several hosts. Each imports what it needs, to start quickly."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from pullpush.algorithm.settings import Rule
+from pullpush.cli.inspect_commands import AsJson
+from pullpush.cli.run_commands import ClusterFilePath, Command, FinishBy, InitialModel, Quorum
+from pullpush.config import MAX_WORKER_COUNT, Config
+from pullpush.errors import ConfigError
+
+Host = Annotated[str | None, typer.Option(help="The host's name in the cluster file; by default that of the bundle.")]
+HostLists = list[str] | None
+
+
+def init(
+    cluster_file: ClusterFilePath,
+    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Gives the model.")] = None,
+    servers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's server hosts.")] = None,
+    workers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's worker hosts.")] = None,
+    workers_per_host: Annotated[int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="By default 1.")] = None,
+    first_port: Annotated[int | None, typer.Option(min=1, max=65000, help="On each host; by default 7400.")] = None,
+    rounds: Annotated[int | None, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")] = None,
+    local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="By default 500.")] = None,
+    quorum: Quorum = None,
+    rule: Annotated[Rule | None, typer.Option(help="By default spectral.")] = None,
+    finish_by: FinishBy = None,
+    initial_model: InitialModel = None,
+    as_json: AsJson = False,
+) -> None:
+    """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
+    from pullpush.cli.bundles import write_bundles
+    from pullpush.cli.cluster_plan import ClusterPlan
+    from pullpush.cli.initial_model import prepare_initial_model
+
+    plan = ClusterPlan(servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by)
+    config = plan.write_or_load(cluster_file)
+    prepare_initial_model(config, command or [], initial_model)
+    bundles = write_bundles(config)
+    if as_json:
+        print(json.dumps({"cluster_file": str(config.path), "bundles": {host: str(bundles[host]) for host in bundles}}))
+        return
+    print(f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {config.quorum}")
+    print(f"Wrote {len(bundles)} bundles to {cluster_file.parent / 'bundles'}; copy each one to its host and run there")
+    print("  pullpush server cluster.toml                        (server hosts)")
+    print("  pullpush workers cluster.toml -- python train.py    (worker hosts)")
+
+
+def check(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
+    """Check placement, certificates, reachability, link rates and disk space. Exits with 1 if there is an error."""
+    import msgspec
+
+    from pullpush.cli.preflight import run_checks
+
+    findings = run_checks(Config.load(cluster_file))
+    has_error = any(finding.level == "error" for finding in findings)
+    if as_json:
+        print(json.dumps({"passed": not has_error, "findings": msgspec.to_builtins(findings)}))
+    else:
+        print("\n".join(f"{each.level:<8} {each.topic:<13} {each.message}" for each in findings))
+    raise typer.Exit(int(has_error))
+
+
+def server(cluster_file: ClusterFilePath, host: Host = None) -> None:
+    """Run this host's servers, etcd included, until a signal arrives. One that dies is restarted."""
+    from pullpush.cli.host import run_servers
+
+    run_servers(Config.load(cluster_file), host)
+
+
+def workers(cluster_file: ClusterFilePath, command: Command, host: Host = None) -> None:
+    """Run this host's workers until the run ends. One that dies is restarted."""
+    from pullpush.cli.host import run_workers
+
+    run_workers(Config.load(cluster_file), host, command)
+
+
+def reset_etcd(cluster_file: ClusterFilePath, host: Host = None) -> None:
+    """Start an empty etcd cluster on this host, after a majority of members lost their disks. The others rejoin."""
+    from pullpush.cli.etcd_member import request_reset
+    from pullpush.cli.host import select_host
+
+    config = Config.load(cluster_file)
+    selected = select_host(config, host)
+    if not (members := [member for member in config.get_servers("etcd") if member.host == selected]):
+        raise ConfigError(f"{cluster_file} has no etcd member on {selected}")
+    request_reset(config, members[0].name)
+    print(f"{members[0].name} starts a new etcd cluster once `pullpush server` runs here; repeat any `pullpush revoke`")

@@ -1,0 +1,73 @@
+"""launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does."""
+
+import re
+from collections.abc import Mapping
+from datetime import datetime, time, timedelta
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from pullpush.errors import ConfigError
+from pullpush.protocol.files import write_durably
+from pullpush.protocol.model_state import compute_hash
+
+FILE_NAME = "launch.json"
+_UNIT_SECONDS = {"h": 3600, "m": 60, "s": 1}
+
+
+class LaunchRecord(Struct, frozen=True, kw_only=True):
+    """Written before anything else in the output directory."""
+
+    options: dict[str, Any]
+    started_at: float
+    finish_by: str | None
+    """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
+
+    @classmethod
+    def load(cls, directory: Path) -> "LaunchRecord | None":
+        """Returns the directory's record, if it has one."""
+        path = directory / FILE_NAME
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=cls) if path.exists() else None
+        except ValueError as error:
+            raise ConfigError(f"{path} is damaged: {error}") from None
+
+    def save(self, directory: Path) -> None:
+        """Writes the record durably."""
+        write_durably(directory / FILE_NAME, [msgspec.json.format(msgspec.json.encode(self)), b"\n"])
+
+    def check_options(self, directory: Path, options: Mapping[str, Any]) -> None:
+        """Raises ConfigError, naming the first difference, unless `options` describes the same run."""
+        for name in {**options, **self.options}:
+            if options.get(name) != self.options.get(name):
+                raise ConfigError(
+                    f"{directory} holds a run with {name} = {self.options.get(name)!r}, not {options.get(name)!r}; "
+                    "repeat its command to resume it, or choose another --output-directory"
+                )
+
+
+def get_default_directory(command_name: str, options: Mapping[str, Any]) -> Path:
+    """Returns a directory under runs/ that depends on every option that defines the run."""
+    return Path("runs") / f"{command_name}-{compute_hash(msgspec.json.encode(options, order='sorted'))[:8]}"
+
+
+def parse_finish_by(text: str, now: datetime) -> datetime:
+    """Returns the time that `text` names: a duration (7h30m), the next local time of day (06:00) or an ISO time."""
+    try:
+        if re.fullmatch(r"(\d+(\.\d+)?[hms])+", text):
+            seconds = sum(float(count) * _UNIT_SECONDS[unit] for count, unit in re.findall(r"([\d.]+)(.)", text))
+            result = now + timedelta(seconds=seconds)
+        elif re.fullmatch(r"\d\d?:\d\d(:\d\d)?", text):
+            local_now = now.astimezone().replace(tzinfo=None)
+            today = datetime.combine(local_now.date(), time(*map(int, text.split(":"))))  # type: ignore[arg-type]
+            result = today + timedelta(days=today <= local_now)
+        else:
+            result = datetime.fromisoformat(text)
+        result = result.astimezone()
+    except (ValueError, OverflowError):
+        raise ConfigError(f"--finish-by {text}: expected a form like 7h30m, 06:00 or 2030-01-31T06:00+01:00") from None
+    if result <= now:
+        raise ConfigError(f"--finish-by {text} is in the past")
+    return result

@@ -1,0 +1,219 @@
+"""A whole run on this machine: creates or resumes its directory, supervises its processes and writes its outputs."""
+
+import contextlib
+import math
+import shutil
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from pullpush.algorithm.settings import AlgorithmSettings, Rule
+from pullpush.cli.exit_codes import CrashLoopError
+from pullpush.cli.launch_record import FILE_NAME, LaunchRecord, get_default_directory, parse_finish_by
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.monitor import RunMonitor, print_message
+from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
+from pullpush.cli.run_files import CLUSTER_FILE_NAME
+from pullpush.cli.summary import write_run_outputs
+from pullpush.cli.supervisor import Supervisor, create_crash_loop_error
+from pullpush.client import Client
+from pullpush.config import Config, RunSettings
+from pullpush.errors import ConfigError, IntegrityError
+from pullpush.protocol.store import Store
+
+_LOCK_FILE_NAME = "launch.lock"
+_REPORT_TIMEOUT_SECONDS = 60.0
+_EXIT_TIMEOUT_SECONDS = 600.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class LocalOptions:
+    """The options of `demo` and `run`. Only `quorum` and `finish_by` may change when a run is resumed."""
+
+    command_name: str
+    worker_count: int
+    site_count: int
+    rounds: int
+    local_steps: int
+    rule: Rule
+    seed: int
+    warm_start: Path | None
+    workload: dict[str, Any]
+    """The options that only this command has."""
+    quorum: int | None
+    finish_by: str | None
+    use_etcd: bool | None
+    output_directory: Path | None
+
+    @property
+    def fixed_options(self) -> dict[str, Any]:
+        """The options that define the run, by their names on the command line."""
+        return self.workload | {
+            "--workers": self.worker_count,
+            "--sites": self.site_count,
+            "--rounds": self.rounds,
+            "--local-steps": self.local_steps,
+            "--rule": self.rule,
+            "--seed": self.seed,
+            "--initial-model": str(self.warm_start.resolve()) if self.warm_start else None,
+        }
+
+    @property
+    def directory(self) -> Path:
+        """The output directory."""
+        return self.output_directory or get_default_directory(self.command_name, self.fixed_options)
+
+
+class LocalRun:
+    """An output directory that this process has locked, with its servers."""
+
+    def __init__(self, cluster: LocalCluster, record: LaunchRecord) -> None:
+        self.cluster, self.config, self._record = cluster, cluster.config, record
+
+    @classmethod
+    @contextlib.contextmanager
+    def open(
+        cls,
+        options: LocalOptions,
+        write_initial_model: Callable[[Config], None],
+        shard_sizes: Sequence[float] | None = None,
+    ) -> Iterator["LocalRun"]:
+        """Resumes the run in the output directory if its servers were ever started, and otherwise creates it."""
+        directory = options.directory
+        with hold_lock(directory / _LOCK_FILE_NAME, f"a launcher for {directory}"):
+            record = LaunchRecord.load(directory)
+            if record and (directory / CLUSTER_FILE_NAME).exists():
+                config = Config.load(directory / CLUSTER_FILE_NAME)
+                if config.resolve_path(config.run.data_directory).exists():
+                    record.check_options(directory, options.fixed_options)
+                    with LocalCluster(_update_config(config, options, record)) as cluster:
+                        replace(record, finish_by=options.finish_by).save(directory)
+                        yield cls(cluster, record)
+                    return
+            if not record:
+                _check_unused(directory)
+            record = LaunchRecord(options=options.fixed_options, started_at=time.time(), finish_by=options.finish_by)
+            record.save(directory)
+            with _create_cluster(options, shard_sizes) as cluster:
+                print_message(f"Starting a run in {directory}")
+                write_initial_model(cluster.config)
+                yield cls(cluster, record)
+
+    def execute(self, workers: Sequence[ManagedProcess], extra: dict[str, Any]) -> dict[str, Any]:
+        """Runs until the last round or `finish_by`, writes the output files and returns the summary.
+
+        `workers` is one process per worker, or a single one that runs them all.
+        """
+        try:
+            self.cluster.start(wait=False)
+            if self._has_stored_final_round():
+                print_message("This run finished earlier; for a new one, choose another --output-directory")
+                workers = []
+            for process in workers:
+                process.start()
+            return self._supervise(workers, extra)
+        finally:
+            stop_processes(workers)
+
+    def _has_stored_final_round(self) -> bool:
+        stores = [Store(self.config.get_data_directory(each.name)) for each in self.config.get_servers("replica")]
+        last_round = max(store.find_last_round() for store in stores)
+        if last_round >= 0:
+            print_message(f"Resuming the run in {self.config.path.parent} after round {last_round}")
+        final_count = 0
+        for store in stores:
+            with contextlib.suppress(IntegrityError):
+                final_count += store.read_record(last_round).commit.is_final
+        return final_count >= self.config.replica_majority
+
+    def _supervise(self, processes: Sequence[ManagedProcess], extra: dict[str, Any]) -> dict[str, Any]:
+        # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
+        servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
+        workers = Supervisor(processes, print_message, stable_seconds=math.inf)
+
+        def wait_for_workers(timeout_seconds: float) -> None:
+            deadline = time.monotonic() + timeout_seconds
+            while not workers.is_finished and time.monotonic() < deadline:
+                monitor.poll()
+                servers.poll()
+                workers.poll(restart=False)
+
+        with RunMonitor(self.config) as monitor:
+            while not monitor.is_final and not monitor.is_overdue:
+                if monitor.poll():
+                    servers.reset_failure_counts()
+                    workers.reset_failure_counts()
+                servers.poll()
+                workers.poll()
+                self._check_servers(servers)
+                if processes and not monitor.is_final:
+                    self._check_workers(workers, len(processes))
+            if monitor.is_final:
+                wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
+            with Client(self.config.path) as client:
+                wall_seconds = client.get_head().committed_at - self._record.started_at
+                summary = write_run_outputs(client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra})
+            if monitor.is_final:
+                wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
+        return summary
+
+    def _check_servers(self, servers: Supervisor) -> None:
+        loops = servers.get_crash_loops()
+        for role in {self.config.servers[name].role for name in loops}:
+            names = [server.name for server in self.config.get_servers(role)]
+            failures = [loops[name] for name in names if name in loops]
+            if len(names) - len(failures) < (len(names) // 2 + 1 if role in ("replica", "etcd") else 1):
+                raise create_crash_loop_error(failures)
+
+    def _check_workers(self, workers: Supervisor, process_count: int) -> None:
+        loops, finished = workers.get_crash_loops(), workers.get_finished_names()
+        if (1 - (len(loops) + len(finished)) / process_count) * self.config.worker_count > self.config.quorum - 0.5:
+            return
+        if loops:
+            raise create_crash_loop_error(list(loops.values()))
+        with Client(self.config.path) as client:
+            if not client.get_head().commit.is_final:  # workers can learn of the last commit before the monitor
+                raise CrashLoopError(
+                    f"{len(finished)} of {process_count} workers exited before the run ended, so the quorum of "
+                    f"{self.config.quorum} cannot be reached; the script must loop until `iterate` ends"
+                )
+
+
+def _check_unused(directory: Path) -> None:
+    for name in (CLUSTER_FILE_NAME, "data", "initial.safetensors", "model.safetensors", "rounds.jsonl", "summary.json"):
+        if (directory / name).exists():
+            raise ConfigError(f"{directory} has {name} but no {FILE_NAME}; choose another --output-directory")
+
+
+def _parse_finish_by(options: LocalOptions) -> datetime | None:
+    return parse_finish_by(options.finish_by, datetime.now(UTC)) if options.finish_by else None
+
+
+def _create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -> LocalCluster:
+    rounds, finish_by = options.rounds, _parse_finish_by(options)
+    return LocalCluster.create(
+        options.directory,
+        RunSettings(rounds=rounds, local_steps=options.local_steps, quorum=options.quorum, finish_by=finish_by),
+        worker_count=options.worker_count,
+        site_count=options.site_count,
+        algorithm=AlgorithmSettings(rule=options.rule),
+        use_etcd=bool(shutil.which("etcd")) if options.use_etcd is None else options.use_etcd,
+        shard_sizes=shard_sizes,
+    )
+
+
+def _update_config(config: Config, options: LocalOptions, record: LaunchRecord) -> Config:
+    has_etcd = bool(config.get_servers("etcd"))
+    if options.use_etcd not in (None, has_etcd):
+        raise ConfigError(f"the run in {options.directory} started with {'--etcd' if has_etcd else '--no-etcd'}")
+    finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
+    run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
+    if run != config.run:
+        config = Config(replace(config.document, run=run), config.path)
+        config.document.save(config.path)
+    return config

@@ -1,0 +1,44 @@
+"""The `pullpush` command."""
+
+import signal
+import sys
+
+import typer
+
+from pullpush.cli import host_commands, inspect_commands, run_commands
+from pullpush.cli.exit_codes import get_exit_code
+from pullpush.errors import PullPushError
+
+app = typer.Typer(
+    help="Local SGD with pull-push consensus, robust aggregation and replicated, ordered commits.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"]},
+)
+app.command(rich_help_panel="Train on one machine")(run_commands.demo)
+# As with torchrun, everything from the first word of the training command on belongs to that command.
+app.command(rich_help_panel="Train on one machine", context_settings={"allow_interspersed_args": False})(
+    run_commands.run
+)
+for function in (
+    host_commands.init,
+    host_commands.check,
+    host_commands.server,
+    host_commands.workers,
+    run_commands.wait,
+    host_commands.reset_etcd,
+):
+    app.command(rich_help_panel="Deploy")(function)
+for name in ("status", "log", "export", "verify", "report", "metrics", "archive", "revoke"):
+    app.command(rich_help_panel="Inspect and operate")(getattr(inspect_commands, name))
+
+
+def main() -> None:
+    """Runs a command. An expected failure prints its cause, with no traceback."""
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    try:
+        app()
+    except (PullPushError, OSError) as error:
+        print(f"pullpush: {error}", file=sys.stderr)
+        sys.exit(get_exit_code(error))

@@ -1,0 +1,147 @@
+"""The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
+
+import json
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from pullpush.algorithm.settings import Rule
+from pullpush.cli.exit_codes import OverdueError
+from pullpush.cli.inspect_commands import AsJson
+from pullpush.config import MAX_WORKER_COUNT
+
+ClusterFilePath = Annotated[Path, typer.Argument(metavar="CLUSTER_FILE", help="The cluster file.")]
+Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
+Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
+Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
+Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
+LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
+Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
+RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
+Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
+FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
+InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
+UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
+OutputDirectory = Annotated[Path | None, typer.Option(help="By default a directory in runs/ named after the options.")]
+
+_DEMO_SITE_COUNT = 4
+
+
+def demo(
+    workers: Workers = 20,
+    sites: Sites = None,
+    rounds: Rounds = 40,
+    local_steps: LocalSteps = 500,
+    quorum: Quorum = None,
+    rule: RuleOption = "spectral",
+    task: Annotated[str, typer.Option(help="mlp, cnn, mixture or long-tail.")] = "mlp",
+    byzantine: Annotated[float, typer.Option(min=0, max=1, help="The fraction of workers that attack.")] = 0.0,
+    attack: Annotated[str, typer.Option(help="sign-flip, scale, noise, label-flip and others.")] = "sign-flip",
+    seed: Seed = 0,
+    finish_by: FinishBy = None,
+    initial_model: InitialModel = None,
+    etcd: UseEtcd = None,
+    output_directory: OutputDirectory = None,
+    as_json: AsJson = False,
+) -> None:
+    """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers."""
+    from pullpush.cli.demo_run import run_demo
+    from pullpush.cli.local_run import LocalOptions
+
+    options = LocalOptions(
+        command_name="demo",
+        worker_count=workers,
+        site_count=sites or min(workers, _DEMO_SITE_COUNT),
+        rounds=rounds,
+        local_steps=local_steps,
+        rule=rule,
+        seed=seed,
+        warm_start=initial_model,
+        workload={"--task": task, "--byzantine": byzantine, "--attack": attack},
+        quorum=quorum,
+        finish_by=finish_by,
+        use_etcd=etcd,
+        output_directory=output_directory,
+    )
+    _print_summary(run_demo(options, task, byzantine, attack), options.directory, as_json)
+
+
+def run(
+    command: Command,
+    workers: Workers = 4,
+    sites: Sites = None,
+    rounds: Rounds = 20,
+    local_steps: LocalSteps = 500,
+    quorum: Quorum = None,
+    rule: RuleOption = "spectral",
+    seed: Seed = 0,
+    finish_by: FinishBy = None,
+    initial_model: InitialModel = None,
+    etcd: UseEtcd = None,
+    output_directory: OutputDirectory = None,
+    as_json: AsJson = False,
+) -> None:
+    """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
+    from pullpush.cli.initial_model import write_initial_model
+    from pullpush.cli.local_run import LocalOptions, LocalRun
+    from pullpush.cli.topology import create_worker_processes
+
+    options = LocalOptions(
+        command_name="run",
+        worker_count=workers,
+        site_count=sites or 1,
+        rounds=rounds,
+        local_steps=local_steps,
+        rule=rule,
+        seed=seed,
+        warm_start=initial_model,
+        workload={"command": command},
+        quorum=quorum,
+        finish_by=finish_by,
+        use_etcd=etcd,
+        output_directory=output_directory,
+    )
+    environment = {"PULLPUSH_SEED": str(seed)}
+    with LocalRun.open(options, lambda config: write_initial_model(config, command, initial_model, environment)) as job:
+        processes = create_worker_processes(job.config, range(workers), command, job.cluster.log_directory)
+        for process in processes:
+            process.environment |= environment
+        summary = job.execute(processes, {})
+    _print_summary(summary, options.directory, as_json)
+
+
+def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
+    """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
+    from pullpush.cli.monitor import RunMonitor
+    from pullpush.cli.summary import write_run_outputs
+    from pullpush.client import Client
+    from pullpush.config import Config
+
+    config = Config.load(cluster_file)
+    with RunMonitor(config) as monitor:
+        while not monitor.is_final and not monitor.is_overdue:
+            monitor.poll()
+    with Client(cluster_file) as client:
+        summary = write_run_outputs(client, cluster_file.parent, {})
+    _print_summary(summary, cluster_file.parent, as_json)
+
+
+def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
+    formats = {
+        "rounds": "{} rounds",
+        "wall_seconds": "{:.1f} s",
+        "accuracy": "accuracy {:.1%}",
+        "utilization": "utilization {:.0%}",
+        "sync_seconds_median": "median sync time {:.3f} s",
+    }
+    figures = ", ".join(text.format(summary[name]) for name, text in formats.items() if summary.get(name) is not None)
+    lines = [figures, f"Model:  {directory / 'model.safetensors'}", f"Hash:   {summary['model_hash']}"]
+    if "report" in summary:
+        lines.append(f"Report: {summary['report']}")
+    print(json.dumps(summary | {"output_directory": str(directory)}) if as_json else "\n".join(lines), flush=True)
+    if not summary["is_final"]:
+        raise OverdueError(
+            f"finish_by passed before the last round, so the model is that of round {summary['rounds']}; "
+            "resume with a later finish_by to complete the schedule"
+        )

@@ -1,0 +1,101 @@
+"""The training loop of one demo worker: an ordinary PyTorch loop, plus its straggling and its attack."""
+
+import gc
+import itertools
+import time
+from collections.abc import Iterator
+
+import numpy as np
+import torch
+from msgspec import Struct
+from torch import Tensor, nn
+
+from pullpush.config import Config
+from pullpush.demo.attacks import corrupt_labels, corrupt_model
+from pullpush.demo.stragglers import get_slowdowns
+from pullpush.demo.tasks import Task
+from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.torch_loss import AdjustedLoss
+from pullpush.worker.torch_worker import Worker
+
+# A straggler sleeps after this much work, so that a sleep's overhead is negligible.
+_SLEEP_INTERVAL_SECONDS = 0.02
+
+
+class Scenario(Struct, frozen=True, kw_only=True):
+    """What the demo's workers do, beyond the cluster file."""
+
+    task: str
+    seed: int
+    attack: str
+    attacker_count: int
+    """The attackers are the workers with the lowest indices, so they fill one site first."""
+
+
+class _ShuffledBatches:
+    """A loader for tensors in memory. A DataLoader would cost more than the training step."""
+
+    def __init__(self, inputs: Tensor, labels: Tensor, batch_size: int) -> None:
+        self._inputs, self._labels, self._batch_size = inputs, labels, batch_size
+
+    def __iter__(self) -> Iterator[tuple[Tensor, Tensor]]:
+        order = torch.randperm(len(self._labels))
+        for indices in order[: len(order) - len(order) % self._batch_size].view(-1, self._batch_size):
+            yield self._inputs.index_select(0, indices), self._labels.index_select(0, indices)
+
+
+def _take_step(model: nn.Module, optimizer: torch.optim.Optimizer, criterion: nn.Module, *batch: Tensor) -> None:
+    optimizer.zero_grad()
+    criterion(model(batch[0]), batch[1]).backward()
+    optimizer.step()
+
+
+def prepare_for_fork(task: Task) -> None:
+    """Loads everything that training loads lazily, so that forked workers share it: 8 MiB each, not 129."""
+    torch.set_num_threads(1)
+    model = task.create_model()
+    optimizer = task.create_optimizer(model)
+    for batch in itertools.islice(_ShuffledBatches(*task.get_shard(0), task.batch_size), 3):
+        _take_step(model, optimizer, nn.CrossEntropyLoss(), *batch)
+    gc.freeze()
+
+
+def train_worker(config: Config, task: Task, scenario: Scenario, index: int) -> None:
+    """Trains as worker `index` until the run ends."""
+    generator = np.random.default_rng([scenario.seed, 4, index])
+    torch.manual_seed(int(generator.integers(2**63)))
+    is_attacker = index < scenario.attacker_count
+    inputs, labels = task.get_shard(index)
+    if is_attacker:
+        labels = torch.from_numpy(corrupt_labels(scenario.attack, labels.numpy(), task.class_count))
+    model = task.create_model()
+    optimizer = task.create_optimizer(model)
+    criterion = AdjustedLoss(nn.CrossEntropyLoss(), labels.bincount(minlength=task.class_count), task.class_shares)
+    round_number, slowdown, awake_since, has_corrupted = 0, 1.0, 0.0, False
+
+    def corrupt_upload(arrays: ArrayWorker) -> None:
+        # The upload is `parameters - start`. Editing `start` keeps the attack out of the next round's offset.
+        nonlocal has_corrupted
+        sent = arrays.parameters.copy()
+        corrupt_model(scenario.attack, sent, arrays.start, round_number=round_number, generator=generator)
+        has_corrupted = not np.array_equal(sent, arrays.parameters)
+        arrays.start[:] -= sent - arrays.parameters
+
+    with Worker(
+        model,
+        optimizer,
+        config.path,
+        scheduler=lambda completed_rounds: task.get_learning_rate_factor(completed_rounds / config.run.rounds),
+        index=index,
+        on_round_end=corrupt_upload if is_attacker else None,
+    ) as worker:
+        for batch in worker.iterate(_ShuffledBatches(inputs, labels, task.batch_size)):
+            if worker.round and worker.step_count == 0:
+                round_number, awake_since = worker.round.number, time.monotonic()
+                slowdown = get_slowdowns(len(task.shard_sizes), round_number, scenario.seed)[index]
+                if has_corrupted:
+                    worker.array_worker.correction[:] = 0  # or drift correction would cancel the attack
+            _take_step(model, optimizer, criterion, *batch)
+            if (work_seconds := time.monotonic() - awake_since) > _SLEEP_INTERVAL_SECONDS:
+                time.sleep((slowdown - 1) * work_seconds)
+                awake_since = time.monotonic()
