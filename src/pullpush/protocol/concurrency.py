@@ -52,7 +52,7 @@ def start_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]
 
     def finish(task: asyncio.Task[_Result]) -> None:
         _background_tasks.discard(task)
-        if not task.cancelled() and (error := task.exception()) and not isinstance(error, PullPushError):
+        if not task.cancelled() and (error := task.exception()) and not isinstance(error, PullPushError | OSError):
             _logger.error("a background task failed", exc_info=error)
 
     task = asyncio.create_task(coroutine)

@@ -70,7 +70,8 @@ async def iterate_chunks(payload: Bytes) -> AsyncIterator[memoryview]:
 async def read_into(stream: aiohttp.StreamReader, output: Bytes) -> Bytes:
     """Fills `output` from a body whose declared length is that of `output`."""
     view, offset = output.data, 0
-    async for chunk, _ in stream.iter_chunks():
+    # Not iter_chunks: on an empty body it never ends.
+    while offset < len(output) and (chunk := (await stream.readchunk())[0]):
         view[offset : offset + len(chunk)] = chunk
         offset += len(chunk)
     if offset != len(output):

@@ -1,6 +1,7 @@
 """The leader's connections to the aggregators. They are also its failure detector."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -81,7 +82,8 @@ class AggregatorLinks:
                     self._on_report(name, report)
 
             try:
-                await race(receive_reports(), send_orders())
+                with contextlib.suppress(OSError):
+                    await race(receive_reports(), send_orders())
             finally:
                 if self.live.pop(name, None):
                     _logger.warning("lost the link to %s", name)
