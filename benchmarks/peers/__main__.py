@@ -1,0 +1,76 @@
+"""Runs the workload of `benchmarks.sync_round` on Flower, hivemind or gloo. Run the same command on every host.
+
+python -m benchmarks.peers gloo --hosts a1,a2,b1,b2 --host a1 --workers 32
+"""
+
+import argparse
+import os
+import sys
+
+COMPRESSIONS = {
+    "flower-fedavg": ["none"],
+    "flower-trimmed": ["none"],
+    "hivemind": ["none", "fp16", "8bit"],
+    "gloo": ["none", "fp16"],
+    "gloo-hierarchical": ["none", "fp16"],
+}
+
+ENVIRONMENT = {
+    "FLWR_TELEMETRY_ENABLED": "0",
+    "FLWR_DISABLE_UPDATE_CHECK": "1",
+    "FLWR_LOG_LEVEL": "ERROR",
+    "TORCH_CPP_LOG_LEVEL": "ERROR",
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    # glibc keeps and reuses freed memory; page faults otherwise take most of the Flower server's CPU time.
+    "GLIBC_TUNABLES": "glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=1099511627776"
+    ":glibc.malloc.arena_max=1:glibc.malloc.hugetlb=1",
+}
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("system", choices=COMPRESSIONS)
+    add("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"], help="HOST,HOST,... ordered by site")
+    add("--host", default="127.0.0.1", help="this host's name in --hosts")
+    add("--dedicated-first-host", action="store_true", help="run no workers beside the Flower server")
+    add("--first-port", type=int, default=7800, help="ports up to this + 1 + the workers per host are used")
+    add("--timeout-seconds", type=float, default=540, help="then print the completed rounds' figures and exit with 1")
+    add("--workers", type=int, default=16)
+    add("--sites", type=int, default=4, help="each has an equal, contiguous range of the workers")
+    add("--parameters", type=int, default=25_000_000, help="--train pads its model to this count")
+    add("--compute-seconds", type=float, default=13.0, help="the median worker's least time for H steps")
+    add("--stragglers", action=argparse.BooleanOptionalAction, default=True)
+    add("--deadline-seconds", type=float, default=float("inf"), help="a worker then sends the steps that it has")
+    add("--rounds", type=int, default=5, help="measured rounds")
+    add("--warmup-rounds", type=int, default=2)
+    add("--seed", type=int, default=0)
+    add("--compression", default="none", help="none; fp16 for hivemind and gloo; 8bit for hivemind")
+    add("--matchmaking-seconds", type=float, default=15.0, help="hivemind restarts an incomplete group after this")
+    add("--train", action="store_true", help="train the mixture task and print its held-out accuracy")
+    add("--adjusted-loss", action="store_true", help="with --train: use pullpush's loss for skewed labels")
+    add("--outer-rate", type=float, default=1.0, help="with --train")
+    add("--outer-momentum", type=float, default=0.0, help="with --train: Nesterov momentum, as in DiLoCo")
+    options = parser.parse_args()
+    if options.compression not in COMPRESSIONS[options.system]:
+        parser.error(f"--compression for {options.system} must be one of {COMPRESSIONS[options.system]}")
+    if options.host not in options.hosts:
+        parser.error(f"--host {options.host} is not in --hosts {options.hosts}")
+    if options.system == "gloo-hierarchical" and options.workers % options.sites:
+        parser.error(f"--workers {options.workers} must be a multiple of --sites {options.sites}")
+    options.round_count = options.warmup_rounds + options.rounds
+    return options
+
+
+def main():
+    options = parse_options()
+    if not ENVIRONMENT.items() <= os.environ.items():  # glibc reads GLIBC_TUNABLES only at process start.
+        os.execve(sys.executable, sys.orig_argv, os.environ | ENVIRONMENT)
+    from benchmarks.peers.host import run_host
+
+    sys.exit(run_host(options))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,64 @@
+"""Local SGD on hivemind's DecentralizedAverager, with one group of all workers and its default TLS."""
+
+import socket
+
+import hivemind
+import torch
+from hivemind.compression import Float16Compression, NoCompression, Uniform8BitQuantization
+
+from benchmarks.peers.reports import connect_store, wait_for_all_workers
+from benchmarks.peers.workload import Replica
+
+_COMPRESSIONS = {"none": NoCompression, "fp16": Float16Compression, "8bit": Uniform8BitQuantization}
+
+
+def start_dht(options, store, index):
+    port = options.first_port + 1 + index - options.first_index
+    address = f"/ip4/{socket.gethostbyname(options.host)}/tcp/{port}"
+    dht = hivemind.DHT(
+        initial_peers=[store.get("first_peer").decode()] if index else [],
+        start=True,
+        host_maddrs=[address],
+        auto_nat=False,
+        nat_port_map=False,
+        use_relay=False,
+        conn_manager=False,  # keeps the connections to all peers open
+        startup_timeout=options.timeout_seconds,
+        wait_timeout=options.matchmaking_seconds,
+    )
+    if index == 0:
+        store.set("first_peer", f"{address}/p2p/{dht.peer_id}")
+    return dht
+
+
+def run_worker(options, workload, index):
+    store = connect_store(options)
+    dht = start_dht(options, store, index)
+    vector = torch.zeros(workload.parameter_count).share_memory_()
+    averager = hivemind.DecentralizedAverager(
+        # Separate tensors, so that the padding does not set the weights' quantization range.
+        [each for each in vector.tensor_split([workload.weight_count]) if len(each)],
+        dht,
+        start=True,
+        prefix="benchmark",
+        target_group_size=options.workers,
+        min_group_size=options.workers,
+        min_matchmaking_time=options.matchmaking_seconds,
+        request_timeout=options.matchmaking_seconds / 2,
+        compression=_COMPRESSIONS[options.compression](),
+        allow_state_sharing=False,
+    )
+    replica = Replica(options, workload, store, index)
+    wait_for_all_workers(options, store)
+    for round_number in range(1, options.round_count + 1):
+        # Matchmaking overlaps with the local steps, as in hivemind.Optimizer.
+        step = averager.step(wait=False, require_trigger=True)
+        with averager.get_tensors():
+            replica.compute_update(round_number, vector.numpy())
+        step.allow_allreduce()
+        step.result()
+        with averager.get_tensors():
+            replica.finish_round(round_number, vector.numpy())
+    store.wait(["outcome"])
+    averager.shutdown()
+    dht.shutdown()

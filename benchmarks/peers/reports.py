@@ -1,0 +1,121 @@
+"""What the workers report through a TCPStore on the first host, and the checks and figures computed from it."""
+
+import datetime
+import statistics
+import time
+
+import msgspec
+import numpy as np
+from torch.distributed import TCPStore
+
+from benchmarks.sync_round import print_figures
+
+TRIMMED_FRACTION = 0.1
+_SAMPLE_COUNT = 1024
+_TOLERANCES = {"none": 1e-5, "fp16": 1e-2, "8bit": 1e-1}
+"""Of an average's RMS error over the updates' RMS, by compression."""
+
+
+class Contribution(msgspec.Struct):
+    step_count: int
+    compute_seconds: float
+    sample: bytes
+
+
+class Result(msgspec.Struct):
+    finish_time: float
+    sample: bytes
+    weights: bytes
+
+
+def connect_store(options, is_server=False):
+    timeout = datetime.timedelta(seconds=options.timeout_seconds)
+    return TCPStore(options.hosts[0], options.first_port, is_master=is_server, timeout=timeout, wait_for_workers=False)
+
+
+def wait_for_all_workers(options, store):
+    """Starts the clock of round 1 once every worker has called this."""
+    if store.add("ready_count", 1) == options.workers:
+        start_clock(store)
+    store.wait(["start_time"])
+
+
+def start_clock(store):
+    store.set("start_time", str(time.time()))
+
+
+def sample_values(vector):
+    return vector[np.linspace(0, len(vector) - 1, _SAMPLE_COUNT, dtype=int)].tobytes()
+
+
+def publish_report(store, round_number, index, report):
+    store.set(f"{type(report).__name__}/{round_number}/{index}", msgspec.msgpack.encode(report))
+
+
+def compute_error(options, contributions, results):
+    """Returns the largest error among the results, against an average computed from the contributions' samples."""
+    updates, averages = (
+        np.array([np.frombuffer(each.sample, np.float32) for each in reports], np.float64)
+        for reports in (contributions, results)
+    )
+    cut = int(TRIMMED_FRACTION * len(updates)) if options.system == "flower-trimmed" else 0
+    expected = np.sort(updates, axis=0)[cut : len(updates) - cut].mean(axis=0)
+    return float(np.sqrt(((averages - expected) ** 2).mean(axis=1).max() / (updates**2).mean()))
+
+
+class Collector:
+    """Checks and prints each round. A round ends when all `result_count` holders of its average have applied it."""
+
+    def __init__(self, options, workload, store, result_count):
+        self._options, self._workload, self._store = options, workload, store
+        self._counts = {Contribution: options.workers, Result: result_count}
+        self._rounds = []
+
+    def _get_keys(self, kind):
+        return [f"{kind.__name__}/{len(self._rounds) + 1}/{index}" for index in range(self._counts[kind])]
+
+    def _pop_reports(self, kind):
+        keys = self._get_keys(kind)
+        reports = [msgspec.msgpack.decode(value, type=kind) for value in self._store.multi_get(keys)]
+        for key in keys:
+            self._store.delete_key(key)
+        return reports
+
+    def collect_rounds(self):
+        """Returns the run's outcome, or None while it goes on."""
+        while self._store.check(self._get_keys(Contribution) + self._get_keys(Result)):
+            contributions, results = self._pop_reports(Contribution), self._pop_reports(Result)
+            wall_seconds = max(each.finish_time for each in results) - float(self._store.get("start_time"))
+            figures = {
+                "round": len(self._rounds) + 1,
+                "seconds": wall_seconds - (self._rounds[-1]["wall_seconds"] if self._rounds else 0),
+                "wall_seconds": wall_seconds,
+                "steps_mean": statistics.fmean(each.step_count for each in contributions),
+                "compute_seconds_mean": statistics.fmean(each.compute_seconds for each in contributions),
+                "error": compute_error(self._options, contributions, results),
+            }
+            if self._options.train:
+                figures["accuracy"] = self._workload.compute_accuracy(np.frombuffer(results[0].weights, np.float32))
+            print(*(f"{name} {value:.5g}" for name, value in figures.items()), flush=True)
+            if not figures["error"] <= (tolerance := _TOLERANCES[self._options.compression]):
+                return f"the average of round {figures['round']} has an error above {tolerance}"
+            self._rounds.append(figures)
+        return "finished" if len(self._rounds) == self._options.round_count else None
+
+    def print_summary(self):
+        """Prints the figures of the completed rounds after the warm-up."""
+        options, rounds = self._options, self._rounds[self._options.warmup_rounds :]
+        figures = {"system": options.system, "compression": options.compression, "workers": options.workers}
+        figures["rounds"] = len(rounds)
+        if rounds:
+            seconds = [each["seconds"] for each in rounds]
+            step_count = sum(each["steps_mean"] for each in rounds)
+            figures |= {
+                "round_seconds": [round(each, 2) for each in seconds[:30]],
+                "round_seconds_median": statistics.median(seconds),
+                "rounds_per_hour": 3600 * len(rounds) / sum(seconds),
+                "steps_mean": step_count / len(rounds),
+                "committed_steps_per_second": options.workers * step_count / sum(seconds),
+                "utilization": sum(each["compute_seconds_mean"] for each in rounds) / sum(seconds),
+            }
+        print_figures(figures)
