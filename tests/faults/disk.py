@@ -1,0 +1,140 @@
+"""Reads a replica's directory as docs/storage.md specifies it, with none of the product's code."""
+
+import itertools
+import json
+import math
+
+import blake3
+import numpy as np
+from msgspec import Struct
+
+from tests.faults import marks
+
+
+class StoredRound(Struct, kw_only=True):
+    """A round whose record and aggregate are both intact on one disk."""
+
+    round: int
+    parent_hash: str
+    model_hash: str
+    trusts: dict[int, float]
+    """By sealed worker."""
+    contributors: list[int]
+    marks: dict[int, list[int]] = {}
+    traces: list[tuple[int, int]] = []
+    replayed_hash: str | None = None
+    """None if an earlier round on this disk is missing or damaged."""
+    probe: list[float] | None = None
+
+
+class DiskSummary(Struct):
+    replica: str
+    rounds: list[StoredRound]
+    damaged_files: list[str]
+    wrong_snapshots: list[str]
+    """Snapshots with a valid digest whose content differs from the replayed state."""
+
+
+def read_checked(path):
+    """Returns a file without its trailing digest, or None if it is missing or damaged."""
+    data = path.read_bytes() if path.exists() else b""
+    return data[:-32] if blake3.blake3(data[:-32]).digest() == data[-32:] else None
+
+
+def count_copies(config, commit):
+    """Returns the number of replica directories on this machine that hold the files of a round."""
+    payload = "aggregate" if commit.round else "snapshot0"
+    names = [f"{commit.round:08}.record", f"{commit.round:08}.{commit.attempt}.{payload}"]
+    directories = [config.get_data_directory(server.name) / "rounds" for server in config.get_servers("replica")]
+    return sum(all((directory / name).exists() for name in names) for directory in directories)
+
+
+class _Replay:
+    """The state of a marked model with 8-bit aggregates."""
+
+    def __init__(self, manifest):
+        assert manifest["download_bits"] == 8
+        self.shapes = {each["name"]: each["shape"] for each in manifest["tensors"] if each["name"] != "round_count"}
+        block_count, slice_count = sum(shape[0] for shape in self.shapes.values()), manifest["slice_count"]
+        bounds = [block_count * index // slice_count for index in range(slice_count + 1)]
+        self.slices = [slice(*pair) for pair in itertools.pairwise(bounds)]
+        self.parameters, self.velocity, self.update = np.zeros((3, block_count, marks.BLOCK_SIZE), np.float32)
+        self.buffers = bytes(8)
+
+    def split_tensors(self, blocks):
+        ends = np.cumsum([shape[0] for shape in self.shapes.values()])
+        tensors = dict(zip(self.shapes, np.split(blocks, ends[:-1]), strict=True))
+        return tensors | {"round_count": np.frombuffer(self.buffers, "<i8")}
+
+    def decode_aggregate(self, data, expected_hashes):
+        """Sets `update` and `buffers`. Returns whether `data` matches the record's hashes."""
+        sizes = [(each.stop - each.start) * (4 + marks.BLOCK_SIZE) for each in self.slices]
+        offsets = [0, *itertools.accumulate(sizes), len(data)]
+        parts = [memoryview(data)[first:end] for first, end in itertools.pairwise(offsets)]
+        if [blake3.blake3(part).hexdigest() for part in parts] != expected_hashes:
+            return False
+        for rows, part in zip(self.slices, parts, strict=False):
+            scales = np.frombuffer(part, "<f4", rows.stop - rows.start)
+            codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(-1, marks.BLOCK_SIZE)
+            np.multiply(codes.astype(np.float32) - np.float32(128), scales[:, None], out=self.update[rows])
+        self.buffers = bytes(parts[-1])
+        return True
+
+    def apply_update(self, commit):
+        momentum, rate = np.float32(commit["outer_momentum"]), np.float32(commit["outer_rate"])
+        for rows in np.array_split(np.arange(len(self.update)), math.ceil(len(self.update) / 256)):
+            chunk = slice(rows[0], rows[-1] + 1)
+            self.velocity[chunk] = momentum * self.velocity[chunk] + self.update[chunk]
+            self.parameters[chunk] += rate * (self.update[chunk] + momentum * self.velocity[chunk])
+
+    def get_snapshot_parts(self, round_number):
+        arrays = [self.parameters, self.velocity] if round_number else [self.parameters]
+        return [*(b"".join(array[rows].tobytes() for array in arrays) for rows in self.slices), self.buffers]
+
+
+def summarize_disk(directory, worker_count):
+    """Verifies every file of a stopped replica, replays its rounds from zeros, and decodes their marks."""
+    summary = DiskSummary(directory.name, [], [], [])
+    replay, replayed_round = None, -1
+    for path in sorted(directory.glob("rounds/*.record")):
+        if (text := read_checked(path)) is None:
+            summary.damaged_files.append(path.name)
+            continue
+        record = json.loads(text)
+        commit, number = record["commit"], record["commit"]["round"]
+        replay = _Replay(record["manifest"]) if number == 0 else replay
+        if replay is None:
+            continue
+        prefix = f"{number:08}.{commit['attempt']}"
+        stored = StoredRound(
+            round=number,
+            parent_hash=commit["parent_hash"],
+            model_hash=commit["model_hash"],
+            trusts={entry[0]: entry[3] for entry in record.get("sealed", [])},
+            contributors=record.get("contributors", []),
+        )
+        if number:
+            aggregate = path.with_name(f"{prefix}.aggregate")
+            if not (aggregate.exists() and replay.decode_aggregate(aggregate.read_bytes(), commit["aggregate_hashes"])):
+                summary.damaged_files.append(aggregate.name)
+                continue
+            stored.marks, stored.traces = marks.decode_marks(replay.split_tensors(replay.update), worker_count, number)
+        if number == replayed_round + 1:
+            replayed_round = number
+            replay.apply_update(commit)
+            model = replay.split_tensors(replay.parameters)
+            stored.replayed_hash, stored.probe = marks.hash_model(model), marks.get_probe(model)
+            _check_snapshots(summary, path.with_name(f"{prefix}.snapshot"), replay, number)
+        summary.rounds.append(stored)
+    return summary
+
+
+def _check_snapshots(summary, prefix, replay, round_number):
+    paths = [prefix.with_name(f"{prefix.name}{index}") for index in range(len(replay.slices) + 1)]
+    if round_number and not any(path.exists() for path in paths):
+        return
+    for path, expected in zip(paths, replay.get_snapshot_parts(round_number), strict=True):
+        if (actual := read_checked(path)) is None:
+            summary.damaged_files.append(path.name)
+        elif actual != expected:
+            summary.wrong_snapshots.append(path.name)

@@ -1,0 +1,114 @@
+"""The events of a recorded history. Each process appends JSON lines to a file of its own."""
+
+import os
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+
+class Event(Struct, tag=True, kw_only=True, omit_defaults=True):
+    actor: str = ""
+    """`worker-3`, `reader-0` or `injector-0`; the same after a restart."""
+    time: float = 0.0
+    """Unix time at which the event was recorded."""
+
+
+class Observed(Event):
+    """A worker or a reader was given a committed round."""
+
+    source: Literal["worker", "head", "stream", "model"]
+    """`model` is a read of any round, for which `model_hash` is computed from the returned bytes."""
+    round: int
+    model_hash: str
+    parent_hash: str | None = None
+    contributors: tuple[int, ...] | None = None
+    requested_at: float | None = None
+    copy_count: int | None = None
+    """The replica directories that held the round right afterwards, if all are on the observer's machine."""
+
+
+class Sent(Event):
+    """A worker is about to upload the update that carries `mark`."""
+
+    worker: int
+    round: int
+    parent_hash: str
+    mark: int
+    steps: int
+    start_probe: list[float]
+    """Some values of the model from which the worker started."""
+
+
+class Answered(Event):
+    """`finish_round` returned."""
+
+    worker: int
+    round: int
+    mark: int
+    is_included: bool
+    reason: str | None = None
+
+
+class StatusRead(Event):
+    state: str
+    reason: str
+
+
+class Crashed(Event):
+    """A process ended, or a call raised, in a way that no injected fault excuses."""
+
+    error: str
+
+
+class Fault(Event):
+    """A fault lasted from `started_at` until `time`."""
+
+    kind: str
+    target: str
+    started_at: float
+    outage: Literal["quorum", "storage"] | None = None
+    """Set if fewer than Q workers, or no majority of replicas, were available for the whole interval."""
+    lost_copy_count: int = 0
+    """The replica directories from which it removed files."""
+
+
+_DECODER = msgspec.json.Decoder(Observed | Sent | Answered | StatusRead | Crashed | Fault)
+
+
+class Recorder:
+    """Appends one actor's events. A write is one system call, so threads can share it and SIGKILL loses nothing."""
+
+    def __init__(self, directory, actor):
+        directory.mkdir(parents=True, exist_ok=True)
+        self.actor = actor
+        self._file = (directory / f"{actor}.{time.time_ns()}.{os.getpid()}.jsonl").open("ab", buffering=0)
+
+    def record(self, event):
+        event.actor, event.time = self.actor, event.time or time.time()
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+    def close(self):
+        self._file.close()
+
+
+class HistoryReader:
+    """Reads the history files under a directory, and later whatever has been appended to them."""
+
+    def __init__(self, directory: Path):
+        self.directory = directory
+        self._offsets = {}
+
+    def read_new_events(self):
+        events = []
+        for path in self.directory.rglob("*-*.*.*.jsonl"):
+            offset = self._offsets.get(path, 0)
+            if path.stat().st_size > offset:
+                with path.open("rb") as file:
+                    file.seek(offset)
+                    lines, separator, _ = file.read().rpartition(b"\n")
+                self._offsets[path] = offset + len(lines) + len(separator)
+                events += _DECODER.decode_lines(lines)
+        return sorted(events, key=lambda event: event.time)
