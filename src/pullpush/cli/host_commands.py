@@ -87,4 +87,4 @@ def reset_etcd(cluster_file: ClusterFilePath, host: Host = None) -> None:
     if not (members := [member for member in config.get_servers("etcd") if member.host == selected]):
         raise ConfigError(f"{cluster_file} has no etcd member on {selected}")
     request_reset(config, members[0].name)
-    print(f"{members[0].name} starts a new etcd cluster once `pullpush server` runs here; repeat any `pullpush revoke`")
+    print(f"{members[0].name} starts a new etcd cluster once `pullpush server` runs here")

@@ -61,8 +61,8 @@ def plan_worker_groups(
     worker_count: int, site_count: int, shard_sizes: Sequence[float] | None = None
 ) -> tuple[WorkerGroup, ...]:
     """Returns one loopback group per site. Worker i is in site `i * site_count // worker_count`."""
-    if not 1 <= site_count <= min(worker_count, len(SITE_NAMES)):
-        raise ConfigError(f"{site_count} sites need as many workers, not {worker_count}; use 1 to {len(SITE_NAMES)}")
+    if not 1 <= site_count <= (max_site_count := min(worker_count, len(SITE_NAMES))):
+        raise ConfigError(f"--sites {site_count}: with {worker_count} workers, use 1 to {max_site_count}")
     bounds = [-(-index * worker_count // site_count) for index in range(site_count + 1)]
     return tuple(
         WorkerGroup(

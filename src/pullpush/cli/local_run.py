@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
@@ -19,11 +20,12 @@ from pullpush.cli.local_cluster import LocalCluster
 from pullpush.cli.monitor import RunMonitor, print_message
 from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.run_files import CLUSTER_FILE_NAME
-from pullpush.cli.summary import write_run_outputs
+from pullpush.cli.summary import describe_record, write_run_outputs
 from pullpush.cli.supervisor import Supervisor, create_crash_loop_error
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings
-from pullpush.errors import ConfigError, IntegrityError
+from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
+from pullpush.protocol.files import write_durably
 from pullpush.protocol.store import Store
 
 _LOCK_FILE_NAME = "launch.lock"
@@ -117,6 +119,14 @@ class LocalRun:
             for process in workers:
                 process.start()
             return self._supervise(workers, extra)
+        except RunFailedError:
+            with contextlib.suppress(UnavailableError), Client(self.config.path, timeout_seconds=5) as client:
+                lines = msgspec.json.Encoder().encode_lines(list(map(describe_record, client.get_records(1))))
+                write_durably(self.config.resolve_path("rounds.jsonl"), [lines])
+            raise
+        except KeyboardInterrupt:
+            print_message("Stopping; the same command resumes the run")
+            raise
         finally:
             stop_processes(workers)
 

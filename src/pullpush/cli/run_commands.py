@@ -31,7 +31,7 @@ _DEMO_SITE_COUNT = 4
 def demo(
     workers: Workers = 20,
     sites: Sites = None,
-    rounds: Rounds = 40,
+    rounds: Rounds = 30,
     local_steps: LocalSteps = 500,
     quorum: Quorum = None,
     rule: RuleOption = "spectral",

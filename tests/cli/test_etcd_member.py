@@ -1,0 +1,139 @@
+"""Real etcd members that lose, roll back or damage their disks while a run goes on."""
+
+import shutil
+import signal
+
+import numpy as np
+import pytest
+
+from pullpush import ArrayWorker, Client, ConfigError, save_model
+from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.etcd_member import request_reset
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.config import RunSettings
+from tests.cli.commands import run_pullpush, wait_until
+
+TENSORS = {"weight": np.zeros(300, np.float32)}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=100), worker_count=1, use_etcd=True) as cluster:
+        save_model(cluster.initial_model_path, TENSORS)
+        cluster.start()
+        commit_round(cluster)
+        yield cluster
+
+
+def commit_round(cluster):
+    with ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+        number = worker.begin_round().number
+        worker.parameters += 1
+        worker.finish_round(500, 1.0)
+    return number
+
+
+def call_member(cluster, name, path, request=None):
+    return EtcdGateway(cluster.config).call(cluster.config.servers[name], path, request or {})
+
+
+def get_status(cluster, name):
+    return call_member(cluster, name, "maintenance/status")
+
+
+def read_log(cluster, name):
+    return cluster.processes[name].log_path.read_text()
+
+
+def list_old_directories(cluster, name):
+    return list(cluster.config.resolve_path("data").glob(f"{name}.old-*"))
+
+
+def check_rejoined_as_learner(cluster, name, old_id):
+    wait_until(lambda: "promoted to a voting member" in cluster.processes[name].read_log_tail(100))
+    cluster.wait_until_ready()
+    members = call_member(cluster, name, "cluster/member/list")["members"]
+    assert sorted(member["name"] for member in members) == ["etcd-0", "etcd-1", "etcd-2"]
+    assert not any(member.get("isLearner") or member["ID"] == old_id for member in members)
+
+
+def find_follower(cluster):
+    statuses = {name: get_status(cluster, name) for name in ("etcd-0", "etcd-1", "etcd-2")}
+    return next(
+        (name, status["header"]["member_id"])
+        for name, status in statuses.items()
+        if status["leader"] != status["header"]["member_id"]
+    )
+
+
+def test_intact_member_keeps_its_id_and_an_empty_one_rejoins_as_a_learner(cluster):
+    name, old_id = find_follower(cluster)
+    cluster.processes[name].kill()
+    cluster.start()
+    assert get_status(cluster, name)["header"]["member_id"] == old_id
+
+    cluster.processes[name].kill()
+    shutil.rmtree(cluster.config.get_data_directory(name))
+    cluster.start()
+    check_rejoined_as_learner(cluster, name, old_id)
+    cluster.processes["etcd-0" if name != "etcd-0" else "etcd-1"].kill()
+    assert commit_round(cluster) == 2
+
+
+def test_member_with_an_old_disk_moves_it_aside_and_rejoins(cluster, tmp_path):
+    name, old_id = find_follower(cluster)
+    directory, process = cluster.config.get_data_directory(name), cluster.processes[name]
+    process.send_signal(signal.SIGSTOP)
+    shutil.copytree(directory, tmp_path / "backup")
+    process.send_signal(signal.SIGCONT)
+    commit_round(cluster)
+    cluster.wait_until_ready()
+    process.kill()
+    shutil.rmtree(directory)
+    shutil.move(tmp_path / "backup", directory)
+    cluster.start()
+    check_rejoined_as_learner(cluster, name, old_id)
+    assert "is out of range" in read_log(cluster, name)
+    assert any(list_old_directories(cluster, name)[-1].glob("member/wal/*.wal"))
+
+
+def test_damaged_disk_is_moved_aside_only_once_the_others_have_a_quorum(cluster):
+    name, old_id = find_follower(cluster)
+    cluster.stop()
+    (wal_path,) = cluster.config.get_data_directory(name).glob("member/wal/*.wal")
+    with wal_path.open("r+b") as file:
+        file.seek(40)
+        file.write(b"\xff" * 64)
+    old_directories = list_old_directories(cluster, name)
+    cluster.processes[name].start()
+    assert cluster.processes[name].wait() != 0
+    assert list_old_directories(cluster, name) == old_directories
+
+    others = [process for process in cluster.processes.values() if process.name != name]
+    for process in others:
+        process.start()
+    assert commit_round(cluster) == 2
+    cluster.start()
+    check_rejoined_as_learner(cluster, name, old_id)
+    assert len(list_old_directories(cluster, name)) == len(old_directories) + 1
+
+
+def test_majority_of_empty_disks_waits_for_the_operator_and_loses_no_round(cluster):
+    with pytest.raises(ConfigError, match="etcd has a quorum"):
+        request_reset(cluster.config, "etcd-0")
+    with Client(cluster.config.path) as client:
+        head = client.get_head()
+    old_id = get_status(cluster, "etcd-2")["header"]["member_id"]
+    for name in ("etcd-0", "etcd-1"):
+        cluster.processes[name].kill()
+        shutil.rmtree(cluster.config.get_data_directory(name))
+    cluster.start(wait=False)
+    wait_until(lambda: all("reset-etcd" in read_log(cluster, name) for name in ("etcd-0", "etcd-1")))
+    assert not cluster.config.get_data_directory("etcd-0").exists()
+
+    run_pullpush("reset-etcd", cluster.config.path)
+    check_rejoined_as_learner(cluster, "etcd-2", old_id)
+    assert list_old_directories(cluster, "etcd-2")
+    assert commit_round(cluster) == 2
+    with Client(cluster.config.path) as client:
+        assert list(client.verify())[1] == head

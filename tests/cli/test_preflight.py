@@ -1,0 +1,80 @@
+"""What `pullpush check` concludes from a cluster file."""
+
+import itertools
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from pullpush import ArrayWorker, save_model
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.preflight import check_certificates, check_disks, check_placement, estimate_replica_bytes
+from pullpush.cli.topology import plan_servers
+from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.protocol.credentials import create_credentials
+from pullpush.protocol.layout import Layout, TensorSpec
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.store import Store
+from tests.cli.commands import wait_until
+
+
+def create_config(directory, *, quorum=None, moved=(), removed=()):
+    ports = itertools.count(7400)
+    servers = plan_servers({site: [f"server-{site}"] for site in "abcd"}, True, lambda _: next(ports))
+    document = ClusterFile(
+        run=RunSettings(rounds=1000, quorum=quorum),
+        servers=tuple(
+            replace(each, site="a") if each.name in moved else each for each in servers if each.name not in removed
+        ),
+        workers=tuple(WorkerGroup(host=f"gpu-{site}", site=site, count=64) for site in "abcd"),
+    )
+    return Config(document, directory / "cluster.toml")
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_level", "expected_text"),
+    [
+        ({}, "ok", "survives the loss of any one of 4 sites"),
+        ({"moved": ["replica-1"]}, "error", "losing site a leaves 1 of 3 replica servers (2 needed)"),
+        ({"moved": ["etcd-2"]}, "error", "1 of 3 etcd servers"),
+        ({"removed": ["coordinator-1", "coordinator-2"]}, "error", "0 of 1 coordinator servers"),
+        ({"quorum": 193}, "error", "192 workers for a quorum of 193"),
+        ({"quorum": 143}, "warning", "the filter may leave out 50"),
+        ({"removed": ["aggregator-3"]}, "warning", "site d has no aggregator"),
+    ],
+)
+def test_placement(tmp_path, change, expected_level, expected_text):
+    finding = check_placement(create_config(tmp_path, **change))[0]
+    assert finding.level == expected_level
+    assert expected_text in finding.message
+
+
+def test_certificate_expiry(tmp_path):
+    config = create_config(tmp_path)
+    create_credentials(config)
+    times = [datetime.now(UTC) + timedelta(days=days) for days in (0, 350, 366)]
+    assert [next(check_certificates(config, time)).level for time in times] == ["ok", "warning", "error"]
+
+
+@pytest.mark.parametrize(("free_bytes", "expected_level"), [(30e9, "error"), (40e9, "warning"), (50e9, "ok")])
+def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
+    layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
+    statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(free_bytes))}
+    (finding,) = check_disks(create_config(tmp_path), layout, statuses)
+    assert finding.level == expected_level
+
+
+def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):
+    tensors = {"weight": np.zeros(500_000, np.float32)}
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9, snapshot_interval=4), worker_count=1) as cluster:
+        save_model(cluster.initial_model_path, tensors)
+        cluster.start()
+        with ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.parameters += 1
+                worker.finish_round(500, 1.0)
+        store = Store(cluster.config.get_data_directory("replica-0"))
+        wait_until(lambda: store.find_last_round() == 9)
+    stored_bytes = sum(path.stat().st_size for path in store.directory.rglob("*"))
+    assert stored_bytes <= estimate_replica_bytes(cluster.config, worker.layout, 0) <= 1.3 * stored_bytes
