@@ -3,6 +3,7 @@
 import socket
 
 import hivemind
+import numpy as np
 import torch
 from hivemind.compression import Float16Compression, NoCompression, Uniform8BitQuantization
 
@@ -10,6 +11,17 @@ from benchmarks.peers.reports import connect_store, wait_for_all_workers
 from benchmarks.peers.workload import Replica
 
 _COMPRESSIONS = {"none": NoCompression, "fp16": Float16Compression, "8bit": Uniform8BitQuantization}
+
+
+def extract_8bit_tensor(_, message):
+    """Decodes a codebook's length, the codebook and one index per value."""
+    codebook = np.frombuffer(message.buffer, np.float32, np.frombuffer(message.buffer, np.int64, 1)[0], offset=8)
+    indices = np.frombuffer(message.buffer, np.uint8, offset=8 + codebook.nbytes)
+    return torch.from_numpy(codebook.take(indices)).reshape(tuple(message.size))
+
+
+# hivemind 1.1.12's own decoder raises TypeError on NumPy 2.4, and its peers then keep their own values.
+Uniform8BitQuantization.extract = extract_8bit_tensor
 
 
 def start_dht(options, store, index):
