@@ -9,6 +9,7 @@ from pathlib import Path
 
 import psutil
 
+from pullpush.cli.local_cluster import PortReservations
 from pullpush.protocol.store import Store
 
 PULLPUSH = [sys.executable, "-m", "pullpush.cli"]
@@ -60,3 +61,13 @@ def find_child(parent, last_argument):
 
 def read_rounds(directory):
     return [json.loads(line) for line in (directory / "rounds.jsonl").read_text().splitlines()]
+
+
+@contextlib.contextmanager
+def reserve_port_range():
+    """Yields the first of the five ports that `init` uses on a host."""
+    with contextlib.closing(PortReservations()) as ports:
+        first_port = ports.allocate_port()
+        while not all(map(ports.reserve_port, range(first_port, first_port + 5))):
+            first_port = ports.allocate_port()
+        yield first_port

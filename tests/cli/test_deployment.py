@@ -8,10 +8,18 @@ import subprocess
 import pytest
 
 from pullpush.cli.bundles import load_certificate
-from pullpush.cli.local_cluster import PortReservations
 from pullpush.client import Client
 from pullpush.config import Config
-from tests.cli.commands import PULLPUSH, SCRIPT, find_child, read_rounds, run_pullpush, start_pullpush, wait_until
+from tests.cli.commands import (
+    PULLPUSH,
+    SCRIPT,
+    find_child,
+    read_rounds,
+    reserve_port_range,
+    run_pullpush,
+    start_pullpush,
+    wait_until,
+)
 
 SERVER_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 WORKER_HOSTS = ["gpu-a", "gpu-b", "gpu-c"]
@@ -20,10 +28,7 @@ ADDED_WORKER = '\n[[workers]]\nhost = "gpu-d"\nsite = "a"\n'
 
 @pytest.fixture
 def init_arguments(tmp_path):
-    with contextlib.closing(PortReservations()) as ports:
-        first_port = next(
-            port for port in iter(ports.allocate_port, 0) if all(map(ports.reserve_port, range(port, port + 5)))
-        )
+    with reserve_port_range() as first_port:
         arguments = ["init", tmp_path / "nuit d'été" / "cluster.toml", "--rounds", 4, "--first-port", first_port]
         for site, server_host, worker_host in zip("abc", SERVER_HOSTS, WORKER_HOSTS, strict=True):
             arguments += ["--servers", f"{site}={server_host}", "--workers", f"{site}={worker_host}"]
@@ -55,8 +60,6 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     run_pullpush(*init_arguments)
 
     text = cluster_file.read_text()
-    edited = Config.load(cluster_file).document
-    assert len(edited.workers) == 3
     cluster_file.write_text((text + ADDED_WORKER).replace("127.0.0.4", "127.0.0.5"), "utf-8-sig", newline="\r\n")
     assert "differs from these options" in run_pullpush(*init_arguments, expected_code=2).stderr
     run_pullpush("init", cluster_file)

@@ -1,0 +1,92 @@
+"""Runs the snippets of the launcher's docs and examples. Remote hosts are directories and loopback addresses."""
+
+import os
+import re
+import shlex
+from pathlib import Path
+
+import msgspec
+import pytest
+import typer
+
+from pullpush.cli.main import app
+from pullpush.cli.processes import ManagedProcess
+from pullpush.client import Client
+from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
+from tests.cli.commands import PULLPUSH, SCRIPT, read_rounds, reserve_port_range
+
+ROOT = Path(__file__).parents[2]
+STAND_INS = {
+    "pullpush": f'exec {shlex.join(PULLPUSH)} "$@"',
+    "python": f"exec {shlex.join(SCRIPT)}",
+    "rsync": 'mkdir -p "hosts/${3/://}" && cp -a "$2." "hosts/${3/://}"',
+    "ssh": 'cd "hosts/$1" && shift && exec "$@"',
+    "scontrol": "printf '%s\\n' 127.0.0.2 127.0.0.3 127.0.0.4 gpu-1 gpu-2",
+    "srun": 'while [[ $1 == --* ]]; do shift; done; exec "$@"',
+}
+
+
+def read_snippets(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+
+
+def run_script(directory, script, *arguments):
+    (directory / "bin").mkdir()
+    for name, body in STAND_INS.items():
+        (directory / "bin" / name).write_text(f"#!/bin/bash\n{body}\n")
+        (directory / "bin" / name).chmod(0o755)
+    environment = {"PATH": f"{directory / 'bin'}:{os.environ['PATH']}", "SLURM_JOB_NODELIST": "nodes"}
+    with reserve_port_range() as first_port:
+        script = script.replace("--rounds 600", f"--rounds 3 --first-port {first_port}").replace("06:00", "8h")
+        command = ["bash", "-ec", f"cd {shlex.quote(str(directory))}\n{script}", "script", *arguments]
+        process = ManagedProcess("script", command, directory / "script.log", environment)
+        try:
+            process.start()
+            assert process.wait() == 0, process.read_log_tail(40)
+        finally:
+            process.kill()
+
+
+def test_commands_page(tmp_path):
+    run_script(tmp_path, "".join(read_snippets("commands.md", "sh")))
+    (warm_directory,) = (tmp_path / "runs").glob("run-*")
+    assert read_rounds(warm_directory)[0]["parent_hash"] == read_rounds(tmp_path / "runs/first")[-1]["model_hash"]
+
+
+def test_deployment_page(tmp_path):
+    *steps, reset = read_snippets("deployment.md", "sh")
+    script = "".join(steps) + f"ssh server-a {reset.strip()} 2>&1 | grep 'etcd has a quorum'"
+    for number, site in enumerate("abc", 2):
+        script = script.replace(f"server-{site}", f"127.0.0.{number}")
+    run_script(tmp_path, script)
+    with Client(tmp_path / "archives/night") as client:
+        assert list(client.verify())[-1].commit.model_hash == read_rounds(tmp_path / "night")[-1]["model_hash"]
+    assert len(list((tmp_path / "next-night/bundles").iterdir())) == 9
+
+
+def test_slurm_example(tmp_path):
+    run_script(tmp_path, (ROOT / "examples/deploy/train.sbatch").read_text(), "my run", "python", "train.py")
+    assert read_rounds(tmp_path / "my run")[-1]["is_final"]
+
+
+@pytest.mark.parametrize("name", ["server", "workers"])
+def test_systemd_example_has_a_valid_command(name):
+    unit = (ROOT / f"examples/deploy/pullpush-{name}@.service").read_text()
+    _, command_name, *arguments = shlex.split(re.search("ExecStart=(.*)", unit)[1])
+    context = typer.main.get_command(app).commands[command_name].make_context(command_name, arguments)
+    assert str(context.params["cluster_file"]).endswith("/%i/cluster.toml")
+
+
+def test_commands_page_names_every_command_and_option():
+    text = (ROOT / "docs/commands.md").read_text()
+    for name, command in typer.main.get_command(app).commands.items():
+        options = [option for parameter in command.params for option in parameter.opts if option.startswith("--")]
+        assert [word for word in (name, *options) if not re.search(rf"`{word}[` ]", text)] == []
+
+
+def test_configuration_page_has_a_valid_file_and_names_every_key(tmp_path):
+    (tmp_path / "cluster.toml").write_text(read_snippets("configuration.md", "toml")[0])
+    assert Config.load(tmp_path / "cluster.toml").worker_count == 2
+    text = (ROOT / "docs/configuration.md").read_text()
+    names = [field.name for table in (RunSettings, ServerSpec, WorkerGroup) for field in msgspec.structs.fields(table)]
+    assert [name for name in names if f"`{name}`" not in text] == []
