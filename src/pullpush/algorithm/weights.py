@@ -37,6 +37,12 @@ def create_history(worker_count: int) -> Floats:
     return np.zeros((worker_count, len(HISTORY_DECAYS), SKETCH_SIZE), np.float32)
 
 
+def extend_history(history: Floats, worker_count: int) -> Floats:
+    """Returns `history` with an empty row for each worker that was added to the fleet."""
+    missing_count = worker_count - len(history)
+    return np.pad(history, ((0, missing_count), (0, 0), (0, 0))) if missing_count > 0 else history
+
+
 def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
     return np.divide(limits, norms, out=np.ones_like(norms), where=norms > limits)
 
