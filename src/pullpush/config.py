@@ -75,7 +75,13 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         """Writes the document as TOML."""
         document = msgspec.to_builtins(self, builtin_types=[datetime])
         document["run"] = {key: value for key, value in document["run"].items() if value is not None}
-        path.write_text(tomli_w.dumps(document), encoding="utf-8")
+        # Written as [[tables]], never inline, so that a user can append more.
+        entries = [
+            f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in ("servers", "workers") for entry in document.pop(key)
+        ]
+        temporary = path.with_name(f"{path.name}.tmp")  # Running servers reread the file.
+        temporary.write_text(tomli_w.dumps(document) + "".join(entries), encoding="utf-8")
+        temporary.replace(path)
 
 
 class Config:

@@ -10,7 +10,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
-from pullpush.algorithm.weights import compute_weights, create_history
+from pullpush.algorithm.weights import compute_weights, extend_history
 from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.model_state import Slicing, compute_hash
@@ -56,8 +56,6 @@ class Attempt:
         self._config, self._slicing, self._parent, self.placement = config, slicing, parent, placement
         self.sealed = dict(sorted(contributions.items()))
         workers, members = np.array(list(self.sealed)), self.sealed.values()
-        if len(history) < config.worker_count:
-            history = np.concatenate([history, create_history(config.worker_count - len(history))])
         self.weighing = compute_weights(
             config.algorithm,
             workers=workers,
@@ -65,7 +63,7 @@ class Attempt:
             squared_norms=np.stack([member.squared_norms for member in members]),
             shard_sizes=np.array(config.shard_sizes)[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
-            history=history,
+            history=extend_history(history, config.worker_count),
             max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
         )
         has_weight = self.weighing.weights.any(axis=1)

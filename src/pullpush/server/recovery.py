@@ -16,7 +16,7 @@ from pullpush.protocol.concurrency import RETRY_SECONDS
 from pullpush.protocol.layout import Layout, describe_arrays
 from pullpush.protocol.messages import PrepareReply, ReplicaStatus
 from pullpush.protocol.model_file import load_model
-from pullpush.protocol.model_state import Slicing, compute_model_hash
+from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, get_fixed_settings
 from pullpush.protocol.sources import ReplicaSource, get_blob_path
 from pullpush.server.attempt import compute_config_hash, create_attempt_id
@@ -130,5 +130,8 @@ def _create_first_record(config: Config, epoch: int) -> Record:
         snapshot_interval=config.run.snapshot_interval,
         settings=get_fixed_settings(config),
     )
-    commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=compute_model_hash(tensors))
+    state = ModelState(Slicing(manifest))
+    state.load_tensors(tensors)  # Rounds float64 parameters, as the replicas will.
+    model_hash = compute_model_hash(state.get_tensors())
+    commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=model_hash)
     return Record(commit=commit, config_hash=compute_config_hash(config), committed_at=time.time(), manifest=manifest)

@@ -195,8 +195,11 @@ class ArrayWorker:
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in range(slicing.buffer_index)]
         self.verified_commit: Commit
         # A worker that was built with the same seed as round 0 need not download it.
-        if reply.commits[0].round == 0 and compute_model_hash(tensors) == reply.first_commit.model_hash:
-            self._state.load_tensors(tensors)
+        self._state.load_tensors(tensors)
+        if (
+            reply.commits[0].round == 0
+            and compute_model_hash(self._state.get_tensors()) == reply.first_commit.model_hash
+        ):
             self._replay(reply.commits)
         else:
             self._load_snapshot(reply)
