@@ -6,6 +6,7 @@ import hivemind
 import numpy as np
 import torch
 from hivemind.compression import Float16Compression, NoCompression, Uniform8BitQuantization
+from hivemind.utils import MPFuture
 
 from benchmarks.peers.reports import connect_store, wait_for_all_workers
 from benchmarks.peers.workload import Replica
@@ -44,6 +45,7 @@ def start_dht(options, store, index):
 
 
 def run_worker(options, workload, index):
+    MPFuture.reset_backend()  # The forked workers would otherwise share its locks.
     store = connect_store(options)
     dht = start_dht(options, store, index)
     vector = torch.zeros(workload.parameter_count).share_memory_()

@@ -14,6 +14,8 @@ TRIMMED_FRACTION = 0.1
 _SAMPLE_COUNT = 1024
 _TOLERANCES = {"none": 1e-5, "fp16": 1e-2, "8bit": 1e-1}
 """Of an average's RMS error over the updates' RMS, by compression."""
+_HIVEMIND_TOLERANCE = 0.25
+"""A hivemind peer keeps its own values where a stream was reset. This admits about 10% of all values."""
 
 
 class Contribution(msgspec.Struct):
@@ -52,15 +54,15 @@ def publish_report(store, round_number, index, report):
     store.set(f"{type(report).__name__}/{round_number}/{index}", msgspec.msgpack.encode(report))
 
 
-def compute_error(options, contributions, results):
-    """Returns the largest error among the results, against an average computed from the contributions' samples."""
+def compute_errors(options, contributions, results):
+    """Returns each result's relative error against an average computed from the contributions' samples."""
     updates, averages = (
         np.array([np.frombuffer(each.sample, np.float32) for each in reports], np.float64)
         for reports in (contributions, results)
     )
     cut = int(TRIMMED_FRACTION * len(updates)) if options.system == "flower-trimmed" else 0
     expected = np.sort(updates, axis=0)[cut : len(updates) - cut].mean(axis=0)
-    return float(np.sqrt(((averages - expected) ** 2).mean(axis=1).max() / (updates**2).mean()))
+    return np.sqrt(((averages - expected) ** 2).mean(axis=1) / (updates**2).mean())
 
 
 class Collector:
@@ -86,19 +88,22 @@ class Collector:
         while self._store.check(self._get_keys(Contribution) + self._get_keys(Result)):
             contributions, results = self._pop_reports(Contribution), self._pop_reports(Result)
             wall_seconds = max(each.finish_time for each in results) - float(self._store.get("start_time"))
+            errors = compute_errors(self._options, contributions, results)
             figures = {
                 "round": len(self._rounds) + 1,
                 "seconds": wall_seconds - (self._rounds[-1]["wall_seconds"] if self._rounds else 0),
                 "wall_seconds": wall_seconds,
                 "steps_mean": statistics.fmean(each.step_count for each in contributions),
                 "compute_seconds_mean": statistics.fmean(each.compute_seconds for each in contributions),
-                "error": compute_error(self._options, contributions, results),
+                "error": np.sqrt(np.mean(errors**2)),
+                "wrong_averages": int(np.sum(~(errors <= _TOLERANCES[self._options.compression]))),
             }
             if self._options.train:
                 figures["accuracy"] = self._workload.compute_accuracy(np.frombuffer(results[0].weights, np.float32))
             print(*(f"{name} {value:.5g}" for name, value in figures.items()), flush=True)
-            if not figures["error"] <= (tolerance := _TOLERANCES[self._options.compression]):
-                return f"the average of round {figures['round']} has an error above {tolerance}"
+            is_tolerated = self._options.system == "hivemind" and figures["error"] <= _HIVEMIND_TOLERANCE
+            if figures["wrong_averages"] and not is_tolerated:
+                return f"round {figures['round']} has {figures['wrong_averages']} wrong averages"
             self._rounds.append(figures)
         return "finished" if len(self._rounds) == self._options.round_count else None
 
@@ -116,6 +121,7 @@ class Collector:
                 "rounds_per_hour": 3600 * len(rounds) / sum(seconds),
                 "steps_mean": step_count / len(rounds),
                 "committed_steps_per_second": options.workers * step_count / sum(seconds),
+                "wrong_averages": sum(each["wrong_averages"] for each in rounds),
                 "utilization": sum(each["compute_seconds_mean"] for each in rounds) / sum(seconds),
             }
         print_figures(figures)
