@@ -69,7 +69,11 @@ def run_worker(options, config, index, tensors, specs, noise):
                 time.sleep(max(min(started + seconds - time.monotonic(), 0.025), 0))
                 step_count = min(int(local_steps * (time.monotonic() - started) / max(seconds, 1e-9)), local_steps)
             # A delay does not react to drift correction, so the learning rate is given as one per step.
+            stopped = time.monotonic()
             worker.finish_round(step_count, float(step_count))
+            if options.trace:
+                phases = {name: round(at - stopped, 3) for name, at in worker.milestones.items()}
+                print(json.dumps({"round": current.number, "worker": index, **phases}), flush=True)
 
 
 def start_workers(options, config, indices):
@@ -208,6 +212,9 @@ def main():
     parser.add_argument("--compute-seconds", type=float, default=13.0, help="the median worker's time for H steps")
     parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--together", action="store_true", help="end all workers' steps at the same instant")
+    parser.add_argument(
+        "--trace", action="store_true", help="print each worker's seconds from its last step to each phase"
+    )
     parser.add_argument("--deadline-seconds", type=float)
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
     parser.add_argument("--rule", default="spectral")

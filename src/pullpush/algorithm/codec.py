@@ -104,18 +104,21 @@ def _quantize(values: Floats, bits: int, dither: Floats, seed: int, scales: Floa
                 target[j] = levels[j]
 
 
+def _encode_into(values: Floats, bits: int, dither_seed: int | None, floats: Floats, codes: Bytes) -> None:
+    if bits == 32:
+        floats[:] = values
+        values[:] = 0
+    else:
+        _quantize(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
+
+
 def encode(values: Floats, bits: int, *, dither_seed: int | None = None, output: Bytes | None = None) -> Bytes:
     """Returns the payload, and overwrites `values` with the quantization error.
 
     Rounds to nearest, or without bias if `dither_seed` is given: for callers that keep no error feedback.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
-    floats, codes = split_payload(payload, len(values), bits)
-    if bits == 32:
-        floats[:] = values
-        values[:] = 0
-    else:
-        _quantize(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
+    _encode_into(values, bits, dither_seed, *split_payload(payload, len(values), bits))
     return payload
 
 
@@ -125,22 +128,33 @@ def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
     return output
 
 
-def decode_columns(payloads: list[Bytes], value_count: int, bits: int, columns: slice) -> Floats:
-    """Returns the same whole blocks of every payload, one row each."""
-    first, last, _ = columns.indices(value_count)
-    rows = np.empty((len(payloads), last - first), np.float32)
-    for payload, row in zip(payloads, rows, strict=True):
-        _decode(*split_payload(payload, value_count, bits), bits, first // BLOCK_SIZE, row)
-    return rows
+class Encoded:
+    """A payload whose blocks are read or written a few at a time, so that no full float32 copy is needed."""
+
+    def __init__(self, payload: Bytes, value_count: int, bits: int) -> None:
+        self.payload, self._bits = payload, bits
+        self._floats, self._codes = split_payload(payload, value_count, bits)
+
+    def decode_blocks(self, first_block: int, output: Floats) -> None:
+        """Fills `output` with the values from `first_block` on."""
+        _decode(self._floats, self._codes, self._bits, first_block, output)
+
+    def add_blocks(self, first_block: int, weights: Floats, total: Floats) -> None:
+        """Adds the blocks from `first_block` on, each times its weight, to `total`."""
+        _accumulate(self._floats, self._codes, self._bits, weights, first_block, total)
+
+    def encode_blocks(self, first_block: int, values: Floats, dither_seed: int) -> None:
+        """Stores `values`, which it overwrites, as the blocks from `first_block` on."""
+        last_block = first_block + len(values) // BLOCK_SIZE
+        float_count, code_count = (BLOCK_SIZE, 0) if self._bits == 32 else (1, BLOCK_SIZE * self._bits // 8)
+        floats = self._floats[first_block * float_count : last_block * float_count]
+        codes = self._codes[first_block * code_count : last_block * code_count]
+        _encode_into(values, self._bits, dither_seed + 7919 * first_block, floats, codes)
 
 
 def compute_weighted_sum(payloads: list[Bytes], bits: int, block_weights: Floats, output: Floats) -> Floats:
     """Writes the sum of `block_weights[i, block] * payloads[i]` to `output`, in the order of `payloads`."""
-    sections = [split_payload(payload, len(output), bits) for payload in payloads]
-    chunk_blocks = 512  # 512 KiB of the total stays in the L2 cache while the payloads stream past
-    for first in range(0, len(output) // BLOCK_SIZE, chunk_blocks):
-        total = output[first * BLOCK_SIZE : (first + chunk_blocks) * BLOCK_SIZE]
-        total[:] = 0
-        for (floats, codes), weights in zip(sections, block_weights, strict=True):
-            _accumulate(floats, codes, bits, np.ascontiguousarray(weights[first : first + chunk_blocks]), first, total)
+    output[:] = 0
+    for payload, weights in zip(payloads, block_weights, strict=True):
+        Encoded(payload, len(output), bits).add_blocks(0, np.ascontiguousarray(weights), output)
     return output

@@ -22,8 +22,18 @@ def compute_trimmed_mean(rows: Floats, trim_count: int) -> Floats:
     return result
 
 
-def aggregate_buffer(rows: NDArray[Any]) -> NDArray[Any]:
-    """Returns each column's lower median: a value that a worker sent, so it is exact in every dtype."""
+def _sort_columns(rows: NDArray[Any]) -> NDArray[Any]:
     columns = rows.T.astype(np.float32 if rows.dtype.kind == "V" else rows.dtype, order="C")  # bfloat16 has kind V
     columns.sort(axis=1)
-    return columns[:, (len(rows) - 1) // 2].astype(rows.dtype)
+    return columns.T
+
+
+def select_order_statistics(rows: NDArray[Any], stride: int) -> NDArray[Any]:
+    """Returns every `stride`-th value of each sorted column: a site's summary, from which a median is still taken."""
+    return _sort_columns(rows)[(stride - 1) // 2 :: stride].astype(rows.dtype)
+
+
+def aggregate_buffer(rows: NDArray[Any]) -> NDArray[Any]:
+    """Returns each column's lower median: a value that a worker sent, so it is exact in every dtype."""
+    median: NDArray[Any] = _sort_columns(rows)[(len(rows) - 1) // 2]
+    return median.astype(rows.dtype)

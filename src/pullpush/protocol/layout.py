@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Mapping
 from functools import cached_property
+from itertools import pairwise
 from typing import Any, Literal
 
 import ml_dtypes
@@ -62,13 +63,13 @@ def is_floating(array: Array) -> bool:
 
 
 class Layout:
-    """Parameters are concatenated as float32, each padded to whole blocks; buffers and constants as aligned bytes."""
+    """Parameters are concatenated as float32, each padded to whole blocks; buffers (by dtype) and constants as bytes."""
 
     def __init__(self, specs: Iterable[TensorSpec]) -> None:
         self.specs = tuple(specs)
         self._offsets: dict[str, int] = {}
         ends = {"parameter": 0, "buffer": 0, "constant": 0}
-        for spec in self.specs:
+        for spec in sorted(self.specs, key=lambda spec: spec.dtype if spec.kind == "buffer" else ""):
             if spec.dtype not in (_FLOAT_DTYPES if spec.kind == "parameter" else DTYPES):
                 raise ConfigError(f"{spec} has an unsupported dtype")
             if spec.tied_to is not None:
@@ -110,8 +111,19 @@ class Layout:
         storage = {"parameter": parameters, "buffer": buffers, "constant": constants}
         return {spec.name: self.get_view(spec, storage[spec.kind]) for spec in self.specs}
 
+    @cached_property
+    def buffer_runs(self) -> list[tuple[np.dtype[Any], slice]]:
+        """Consecutive byte ranges, one per dtype, that cover the buffers and their padding."""
+        starts: dict[str, int] = {}
+        for spec in self.get_specs("buffer"):
+            starts.setdefault(spec.dtype, self._offsets[spec.name])
+        bounds = pairwise([*sorted(starts.values()), self.buffer_size])
+        return [(DTYPES[name], slice(*span)) for name, span in zip(sorted(starts), bounds, strict=True)]
+
     def find_non_finite_buffer(self, buffers: Bytes) -> str | None:
         """Returns the name of the first buffer that holds NaN or infinity."""
+        if all(np.isfinite(buffers[span].view(dtype)).all() for dtype, span in self.buffer_runs):
+            return None
         specs = self.get_specs("buffer")
         return next((spec.name for spec in specs if not np.isfinite(self.get_view(spec, buffers)).all()), None)
 

@@ -21,12 +21,12 @@ class Placement(Struct, frozen=True):
     """The aggregator that combines the sites."""
     incarnations: dict[str, str] = {}
     """Changes when an aggregator restarts, so that workers send their slices again."""
-    first_gathered_slice: int = 0
-    """Slices from this index on have a coordinate-wise rule, so all workers upload them to the owner."""
+    is_gathered: bool = False
+    """Whether the rule is coordinate-wise, so that all workers upload to the owners."""
 
     def get_upload_target(self, site: str, slice_index: int) -> str:
         """Returns the aggregator to which the workers of `site` upload a slice."""
-        return (self.owners if slice_index >= self.first_gathered_slice else self.sites[site])[slice_index]
+        return (self.owners if self.is_gathered else self.sites[site])[slice_index]
 
 
 class Announcement(Struct, frozen=True, kw_only=True):
@@ -121,10 +121,11 @@ class ReducePlan(Struct, frozen=True, kw_only=True):
     owner: str
     sources: list[str]
     """The aggregators that hold contributions, in summation order."""
+    contributor_count: int
     tokens: list[int]
     """The held contributions to use, in summation order."""
     weights: bytes
-    """float32 [token, tensor of the slice]; empty for a gathered slice."""
+    """float32 [token, tensor of the slice]; empty for the buffers."""
 
 
 class PrepareRequest(Struct, frozen=True, kw_only=True):

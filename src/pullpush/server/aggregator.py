@@ -33,6 +33,7 @@ from pullpush.server.uploads import Uploads
 HEARTBEAT_SECONDS = 0.4
 ORDER_TIMEOUT_SECONDS = 3.0
 """How long a request may wait for the leader's order that it has overtaken."""
+HEAD_START_BYTES_PER_SECOND = 125e6
 _BATCH_SECONDS = 0.002
 
 
@@ -52,6 +53,8 @@ class _Job:
 
     plan: ReducePlan
     site_sums: dict[str, Bytes] = field(default_factory=dict)
+    server_count: int = 0
+    """Aggregators and replicas that fetch the aggregate from here."""
     task: asyncio.Task[Bytes] = field(init=False)
 
     async def wait_for_aggregate(self) -> Bytes:
@@ -206,17 +209,13 @@ class Aggregator(Service):
 
     async def _reduce(self, job: _Job, reduction: Reduction) -> Bytes:
         plan = job.plan
+        site_sum = await asyncio.to_thread(reduction.compute_site_sum, self.name)
         if self.name != plan.owner:
-            site_sum = np.empty(0, np.uint8)
-            if plan.tokens:
-                await asyncio.to_thread(reduction.sum_contributions)
-                site_sum = await asyncio.to_thread(reduction.encode_site_sum, self.name)
             path = get_blob_path("exchange", plan.round, plan.attempt, plan.slice_index)
             return await self.transport.fetch(plan.owner, path, site_sum)
-        await asyncio.to_thread(reduction.sum_contributions)
-        others = [source for source in plan.sources if source != self.name]
-        await self._changed.wait_until(lambda: job.site_sums.keys() >= set(others))
-        return await asyncio.to_thread(reduction.encode_aggregate, [job.site_sums.pop(source) for source in others])
+        job.site_sums[self.name] = site_sum
+        await self._changed.wait_until(lambda: job.site_sums.keys() >= set(plan.sources))
+        return await asyncio.to_thread(reduction.compute_aggregate, [job.site_sums.pop(name) for name in plan.sources])
 
     async def _find_job(self, call: Call) -> _Job:
         key = call.parse_blob()
@@ -229,6 +228,7 @@ class Aggregator(Service):
         site_sum = await call.read_body()
         job = await self._find_job(call)
         job.site_sums[call.peer.name] = site_sum
+        job.server_count += 1
         self._changed.notify()
         return await job.wait_for_aggregate()
 
@@ -236,7 +236,13 @@ class Aggregator(Service):
         """Serves the aggregate of an attempt that may never commit."""
         if call.peer.role == "worker":
             self._authorize_worker(call)
-        return await (await self._find_job(call)).wait_for_aggregate()
+        job = await self._find_job(call)
+        job.server_count += call.peer.role == "replica"
+        aggregate = await job.wait_for_aggregate()
+        if call.peer.role == "worker":
+            # Other sites and the replicas have work to do with it, which then overlaps the workers' downloads.
+            await asyncio.sleep(job.server_count * len(aggregate) / HEAD_START_BYTES_PER_SECOND)
+        return aggregate
 
     async def _handle_committed_blob(self, call: Call) -> Bytes:
         self._authorize_worker(call)

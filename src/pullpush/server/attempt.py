@@ -15,6 +15,7 @@ from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.model_state import Slicing, compute_hash
 from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
+from pullpush.server.reduction import get_buffer_stride
 from pullpush.server.round_state import Contribution, estimate_deadline
 
 EXPORT_RESERVE_SECONDS = 5.0
@@ -80,7 +81,7 @@ class Attempt:
             owner = self.placement.owners[index]
             locations = [self.sealed[worker].locations[index] for worker in self.contributors]
             sources = sorted({name for name, _ in locations})
-            is_summed = index < self.placement.first_gathered_slice
+            is_summed = index != self._slicing.buffer_index
             weights = self._weights[:, self._slicing.get_tensor_range(index) if is_summed else slice(0)]
             for name in {owner, *sources, *(names[index] for names in self.placement.sites.values())}:
                 rows = [row for row, (holder, _) in enumerate(locations) if holder == name]
@@ -90,6 +91,7 @@ class Attempt:
                     slice_index=index,
                     owner=owner,
                     sources=sources,
+                    contributor_count=len(self.contributors),
                     tokens=[locations[row][1] for row in rows],
                     weights=weights[rows].tobytes(),
                 )
@@ -157,7 +159,10 @@ class Attempt:
             index = plan.slice_index
             add(sites[plan.owner], sites[name], slicing.get_aggregate_size(index))
             if plan.tokens and name != plan.owner:
-                add(sites[name], sites[plan.owner], slicing.get_payload_size(index, config.algorithm.site_sum_bits))
+                size = slicing.get_payload_size(index, config.algorithm.site_sum_bits)
+                if index == slicing.buffer_index:
+                    size *= round(len(plan.tokens) / get_buffer_stride(plan.contributor_count))
+                add(sites[name], sites[plan.owner], size)
         replica_sites = [replica.site for replica in config.get_servers("replica")]
         worker_counts = Counter(config.worker_sites[worker] for worker in self.sealed)
         for site, names in self.placement.sites.items():

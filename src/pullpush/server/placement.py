@@ -51,15 +51,15 @@ def place_slices(
     owner_sites = list(dict.fromkeys(server.site for server in aggregators))
     if owner_site in owner_sites:
         owner_sites = [owner_site]
-    first_gathered = 0 if config.algorithm.is_coordinate_wise else slicing.buffer_index
+    is_gathered = config.algorithm.is_coordinate_wise
     owners = []
     for index in slicing.indices:
         site = owner_sites[index % len(owner_sites)]
-        if index < first_gathered:
+        if not is_gathered:
             owners.append(sites[site][index])
         elif previous and previous.owners and previous.owners[index] in live:
             owners.append(previous.owners[index])
         else:
             names = [server.name for server in aggregators if server.site == site]
             owners.append(names[index // len(owner_sites) % len(names)])
-    return Placement(sites, owners, dict(live), first_gathered)
+    return Placement(sites, owners, dict(live), is_gathered)

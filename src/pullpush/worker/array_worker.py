@@ -76,6 +76,8 @@ class ArrayWorker:
             raise SystemExit(0)
         self.config = load_worker_config(cluster_file)
         self.index = _resolve_index(self.config, index)
+        self.milestones: dict[str, float] = {}
+        """When the last round's update was `encoded` and `delivered`, and the round `committed` and `verified`."""
         self._thread = LoopThread()
         self._connection: Connection
         try:
@@ -156,6 +158,7 @@ class ArrayWorker:
         announcement = self._thread.run(self._connection.wait_for_head(number))
         is_included = refusal != "duplicate" and announcement.head.round == number and self._is_sealed(announcement)
         self._catch_up(announcement.head, is_included)
+        self.milestones |= {"committed": self._connection.opened_at, "verified": time.monotonic()}
         waited_seconds = time.monotonic() - stopped_at if is_included else None
         self._report(
             WorkerReport("verified", self.verified_commit.round, waited_seconds, train_seconds * (not is_included))
@@ -258,19 +261,19 @@ class ArrayWorker:
         held_at: dict[int, float] = {}
         connection.refusal, uploads = None, []
         try:
-            for index in reversed(self._slicing.indices):  # Buffers first: they may cross sites.
+            for index in self._slicing.indices:
                 payload = self._buffers
                 if index != self._slicing.buffer_index:
                     payload = self._consensus.encode_update(self._slicing.block_ranges[index], self._payloads[index])
                 uploads.append(self._thread.submit(connection.upload(header, index, payload, held_at)))
+            self.milestones["encoded"] = time.monotonic()
             self._thread.submit(connection.enable_prefetch(self._slicing, current.number))
             self._thread.run(connection.wait_for_head(current.number, or_refusal=True))
         finally:
             for upload in uploads:
                 upload.cancel()
-        self._upload_seconds.append(
-            (max(held_at.values()) if len(held_at) == len(uploads) else time.monotonic()) - stopped_at
-        )
+        self.milestones["delivered"] = max(held_at.values()) if len(held_at) == len(uploads) else time.monotonic()
+        self._upload_seconds.append(self.milestones["delivered"] - stopped_at)
         return connection.refusal
 
 
