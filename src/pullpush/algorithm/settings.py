@@ -27,7 +27,7 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     drift_decay: Fraction = 0.97
 
     # Local training
-    freeze_batch_norm_at: Fraction = 0.2
+    freeze_batch_norm_at: Fraction = 0.5
     """Progress from which BatchNorm layers train on their committed statistics; 1 means never."""
 
     # Encoding
