@@ -63,7 +63,7 @@ def is_floating(array: Array) -> bool:
 
 
 class Layout:
-    """Parameters are concatenated as float32, each padded to whole blocks; buffers (by dtype) and constants as bytes."""
+    """Parameters are concatenated as float32 in whole blocks; buffers (by dtype) and constants as bytes."""
 
     def __init__(self, specs: Iterable[TensorSpec]) -> None:
         self.specs = tuple(specs)

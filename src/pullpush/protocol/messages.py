@@ -9,6 +9,7 @@ from pullpush.protocol.records import Commit, Manifest, Record
 PROTOCOL_VERSION = 1
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
+RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
 Token = Annotated[str, Meta(max_length=64)]
 
 
@@ -57,7 +58,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """Worker to aggregator, identical in every slice of one contribution."""
 
     run_id: Token
-    round: int
+    round: RoundNumber
     parent_hash: Token
     nonce: Token
     steps: int

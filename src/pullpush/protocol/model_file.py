@@ -50,6 +50,15 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
             raise ConfigError(
                 f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
             )
-    metadata = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")]).get("__metadata__", {})
-    specs = metadata.get(_SPECS_KEY)
-    return tensors, msgspec.json.decode(specs, type=tuple[TensorSpec, ...]) if specs else None
+    metadata = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")]).get("__metadata__") or {}
+    if _SPECS_KEY not in metadata:
+        return tensors, None
+    try:
+        specs = msgspec.json.decode(metadata[_SPECS_KEY], type=tuple[TensorSpec, ...])
+    except msgspec.DecodeError as error:
+        raise ConfigError(f"{path}: the metadata {_SPECS_KEY} is invalid: {error}") from None
+    if {spec.name: (spec.dtype, spec.shape) for spec in specs} != {
+        name: (array.dtype.name, array.shape) for name, array in tensors.items()
+    }:
+        raise ConfigError(f"{path}: the metadata {_SPECS_KEY} does not describe the file's tensors")
+    return tensors, specs

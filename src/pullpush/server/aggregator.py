@@ -5,7 +5,6 @@ import secrets
 from dataclasses import dataclass, field
 
 import msgspec
-import numpy as np
 from aiohttp import WSMsgType, web
 
 from pullpush.algorithm.kernels import Bytes

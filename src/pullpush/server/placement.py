@@ -14,7 +14,7 @@ MAX_SLICE_VALUES = 2**23
 
 
 def choose_slice_count(config: Config, layout: Layout) -> int:
-    """One slice per aggregator of a site, or per owner if there are more; fewer for a tiny model, more for a huge one."""
+    """One slice per aggregator of a site or per owner, if more. A tiny model gets fewer, and a huge one more."""
     site_sizes = Counter(server.site for server in config.get_servers("aggregator"))
     count = site_sizes.total() if config.algorithm.is_coordinate_wise else max(*site_sizes.values(), len(site_sizes))
     count *= math.ceil(layout.value_count / (count * MAX_SLICE_VALUES))

@@ -141,10 +141,12 @@ class Replica(Service):
 
     async def _open_source(self, call: Call, round_number: int) -> Source:
         """Waits briefly for a round. A peer gets only what is intact here, so that repairs cannot form a cycle."""
-        if not await self._chain.changed.wait_until(lambda: self._chain.head_round >= round_number, 0.5):
-            if self._chain.is_loaded or call.peer.role != "replica":
-                raise UnavailableError(f"round {round_number} is not stored here yet")
-        return self._chain.source.local if call.peer.role == "replica" else self._chain.source
+        is_stored = await self._chain.changed.wait_until(lambda: self._chain.head_round >= round_number, 0.5)
+        if call.peer.role == "replica" and (is_stored or not self._chain.is_loaded):
+            return self._chain.source.local
+        if not is_stored:
+            raise UnavailableError(f"round {round_number} is not stored here yet")
+        return self._chain.source
 
     async def _open_blob(self, call: Call) -> tuple[Source, Commit, int]:
         round_number, attempt, index = call.parse_blob()

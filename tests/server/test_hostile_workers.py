@@ -1,0 +1,190 @@
+"""Invalid requests from a worker with a valid certificate, against real server processes."""
+
+import asyncio
+import contextlib
+import threading
+
+import msgspec
+import numpy as np
+import pytest
+
+import pullpush
+from pullpush.algorithm.codec import encode
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.config import Config, RunSettings
+from pullpush.errors import RefusedError, RunFailedError, UnavailableError
+from pullpush.protocol import transport as transport_module
+from pullpush.protocol.credentials import Identity, create_credentials, create_tls_context
+from pullpush.protocol.messages import ContributionHeader
+from pullpush.protocol.transport import CONTRIBUTION_HEADER, VERSION_HEADER, Transport
+
+TENSORS = {"weight": np.zeros(512, np.float32), "count": np.zeros(1, np.int64)}
+HOSTILE = Identity("worker", "3")
+AGGREGATOR = "aggregator-0"
+
+
+@contextlib.contextmanager
+def start_cluster(directory, use_etcd=False):
+    run = RunSettings(rounds=2, local_steps=10, quorum=2, deadline_seconds=0.2)
+    algorithm = AlgorithmSettings(rule="mean", outer_rate=1, outer_momentum=0, upload_bits=32, download_bits=32)
+    with LocalCluster.create(directory, run, worker_count=4, algorithm=algorithm, use_etcd=use_etcd) as cluster:
+        pullpush.save_model(cluster.initial_model_path, TENSORS)
+        cluster.start()
+        with pullpush.Client(cluster.config.path, timeout_seconds=120) as client:
+            header = ContributionHeader(
+                run_id=client.get_manifest().run_id,
+                round=1,
+                parent_hash=client.get_head().commit.model_hash,
+                nonce="first",
+                steps=10,
+                train_seconds=1,
+                projected_seconds=1,
+            )
+            pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0).close()  # Returns once round 1 is open.
+            yield cluster.config, client, header
+
+
+@pytest.fixture(scope="module")
+def idle_run(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("idle"), use_etcd=True) as run:
+        yield run
+
+
+def create_payload(value=1000.0, count=512):
+    return encode(np.full(count, value, np.float32), 32)
+
+
+def send_request(config, server, path, body=b"", headers=None, identity=HOSTILE):
+    """Returns the reason of the refusal, or "accepted"."""
+
+    async def send():
+        transport = Transport(config, identity)
+        try:
+            async with transport.request(server, path, body, headers=headers):
+                return "accepted"
+        except RefusedError as error:
+            return error.reason
+        finally:
+            await transport.close()
+
+    return asyncio.run(send())
+
+
+def contribute(config, header, payload, index=0, identity=HOSTILE, **changes):
+    headers = {CONTRIBUTION_HEADER: msgspec.json.encode(msgspec.structs.replace(header, **changes)).decode()}
+    return send_request(config, AGGREGATOR, f"/contribute/{index}", payload, headers, identity)
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"round": 0}, "late"),
+        ({"round": 7}, "early"),
+        ({"run_id": "other"}, "wrong-run"),
+        ({"parent_hash": "0" * 64}, "wrong-parent"),
+        ({"steps": 0}, "wrong-steps"),
+        ({"steps": 10**9}, "wrong-steps"),
+        ({"round": 10**30}, "malformed"),
+        ({"train_seconds": -1}, "malformed"),
+        ({"nonce": "x" * 1000}, "malformed"),
+        ({"index": 2}, "wrong-size"),
+        ({"index": -1}, "wrong-size"),
+        ({"index": "x"}, "malformed"),
+        ({"payload": create_payload(count=256)}, "wrong-size"),
+        ({"payload": create_payload(count=2**14)}, "wrong-size"),
+        ({"payload": create_payload(np.nan)}, "non-finite"),
+        ({"payload": create_payload(np.inf)}, "non-finite"),
+        ({"payload": create_payload(1e38)}, "non-finite"),
+    ],
+)
+def test_invalid_contribution_is_refused_with_its_reason(idle_run, changes, reason):
+    config, _, header = idle_run
+    assert contribute(config, header, **{"payload": create_payload()} | changes) == reason
+
+
+@pytest.mark.parametrize(
+    ("server", "paths"),
+    [
+        (AGGREGATOR, ["link", "reduce", "exchange/1/a/0", "probe", "unknown"]),
+        ("replica-0", ["status", "records", "commit", "prepare", "initialize", "filter/1/a/0", "snapshot/0/a/0"]),
+        ("coordinator-0", ["status", "revoke"]),
+    ],
+)
+def test_worker_may_not_call_server_or_operator_paths(idle_run, server, paths):
+    assert {send_request(idle_run[0], server, f"/{path}") for path in paths} == {"forbidden"}
+
+
+@pytest.mark.parametrize("path", ["/snapshot/0", "/snapshot/-1/a/0", "/snapshot/0/a.b/0", "/candidate/x/a/0"])
+def test_malformed_blob_path_is_refused(idle_run, path):
+    assert send_request(idle_run[0], AGGREGATOR, path) == "malformed"
+
+
+def test_other_protocol_version_is_refused(idle_run):
+    assert send_request(idle_run[0], AGGREGATOR, "/contribute/0", headers={VERSION_HEADER: "0"}) == "version"
+
+
+def test_certificate_of_another_run_is_refused(idle_run, tmp_path):
+    config = idle_run[0]
+    other = Config(config.document, tmp_path / "cluster.toml")
+    create_credentials(other)
+    (tmp_path / "credentials" / "ca.pem").write_bytes(config.resolve_path("credentials", "ca.pem").read_bytes())
+    with pytest.raises(UnavailableError):
+        send_request(other, AGGREGATOR, "/contribute/0")
+
+
+def test_etcd_refuses_a_worker_certificate(idle_run, monkeypatch):
+    config = idle_run[0]
+    context = create_tls_context(config, HOSTILE)
+    context.load_verify_locations(config.resolve_path("credentials", "etcd-ca.pem"))
+    monkeypatch.setattr(transport_module, "create_tls_context", lambda *_: context)
+    with pytest.raises(UnavailableError, match="unreachable"):
+        send_request(config, "etcd-0", "/v3/kv/range", b'{"key": "AA=="}')
+
+
+def train_honestly(config, index):
+    with pullpush.ArrayWorker(TENSORS, config.path, index=index) as worker:
+        while worker.begin_round():
+            worker.parameters += 1
+            worker.finish_round(10, 0.0)
+
+
+def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
+    with start_cluster(tmp_path) as (config, client, header):
+        buffers = np.full(8, 9, np.uint8)
+        assert contribute(config, header, create_payload()) == "accepted"
+        assert contribute(config, header, create_payload()) == "accepted"
+        assert contribute(config, header, buffers, index=1, nonce="second") == "accepted"
+
+        async def drip_until_refused():
+            aggregator = config.servers[AGGREGATOR]
+            context = create_tls_context(config, Identity("worker", "2"))
+            reader, writer = await asyncio.open_connection(aggregator.host, aggregator.port, ssl=context)
+            fields = f"{VERSION_HEADER}: 1\r\n{CONTRIBUTION_HEADER}: {msgspec.json.encode(header).decode()}"
+            writer.write(
+                f"POST /contribute/0 HTTP/1.1\r\nHost: a\r\nContent-Length: 2048\r\n{fields}\r\n\r\nab".encode()
+            )
+            await writer.drain()
+            threads = [threading.Thread(target=train_honestly, args=(config, index), daemon=True) for index in (0, 1)]
+            for thread in threads:
+                thread.start()
+            reply = await reader.readuntil(b"]")
+            writer.close()
+            return reply, threads
+
+        reply, threads = asyncio.run(drip_until_refused())
+        assert b'["late"' in reply
+        records = list(client.follow_commits(1))
+        for thread in threads:
+            thread.join()
+        assert [record.contributors for record in records] == [(0, 1), (0, 1)]
+        assert records[0].refusals[3] == "inconsistent"
+        assert {name: set(array.tolist()) for name, array in client.get_model(1).items()} == {
+            "weight": {1},
+            "count": {0},
+        }
+
+        client.revoke(3)
+        with pytest.raises(RunFailedError, match="revoked worker 3"):
+            pullpush.ArrayWorker(TENSORS, config.path, index=3)
+        assert contribute(config, header, create_payload()) == "revoked"

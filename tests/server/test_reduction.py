@@ -1,0 +1,64 @@
+"""The two-stage reduction against the same arithmetic done in one place."""
+
+import numpy as np
+import pytest
+
+from pullpush.algorithm.codec import decode, encode
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.protocol.layout import TensorSpec
+from pullpush.protocol.messages import ReducePlan
+from pullpush.server.reduction import Reduction
+from tests.server.builders import create_config, create_slicing
+
+LARGE_SPECS = (TensorSpec("large", "float32", (300_000,)), TensorSpec("small", "float32", (10,)))
+
+
+def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
+    sources, reductions = [f"source-{number}" for number in range(source_count)], []
+    for rows in np.array_split(np.arange(len(payloads)), source_count):
+        fields = {"round": 1, "attempt": "a", "owner": sources[0], "sources": sources, "tokens": rows.tolist()}
+        plan = ReducePlan(slice_index=index, contributor_count=len(payloads), weights=weights[rows].tobytes(), **fields)
+        reductions.append(Reduction(config, slicing, plan, [payloads[row] for row in rows]))
+    site_sums = [reduction.compute_site_sum(name) for name, reduction in zip(sources, reductions, strict=True)]
+    return reductions[0].compute_aggregate(site_sums)
+
+
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2)])
+def test_site_sums_add_up_to_the_weighted_sum(bits, tolerance):
+    config = create_config(algorithm=AlgorithmSettings(upload_bits=32, download_bits=bits))
+    slicing, generator = create_slicing(LARGE_SPECS, 1, bits), np.random.default_rng(0)
+    rows = generator.standard_normal((9, slicing.layout.value_count), np.float32)
+    weights = generator.random((9, 2), np.float32)
+    payload = reduce_over_sites(config, slicing, 0, [encode(row.copy(), 32) for row in rows], weights, 4)
+    expected = (weights[:, np.repeat(slicing.layout.block_tensors, 256)] * rows).sum(axis=0)
+    error = decode(payload, bits, np.empty_like(expected)) - expected
+    assert np.linalg.norm(error) < tolerance * np.linalg.norm(expected)
+    assert np.linalg.norm(error[-256:]) < 1.5 * tolerance * np.linalg.norm(expected[-256:])
+
+
+@pytest.mark.parametrize("rule", ["median", "trimmed_mean"])
+def test_coordinate_wise_rules_are_exact(rule):
+    config = create_config(20, algorithm=AlgorithmSettings(rule=rule, upload_bits=32, download_bits=32))
+    slicing = create_slicing(LARGE_SPECS, 1, 32)
+    rows = np.random.default_rng(0).standard_normal((20, slicing.layout.value_count), np.float32)
+    payload = reduce_over_sites(config, slicing, 0, [encode(row.copy(), 32) for row in rows], np.ones((20, 2)), 1)
+    expected = np.median(rows, axis=0) if rule == "median" else np.sort(rows, axis=0)[2:-2].mean(axis=0)
+    np.testing.assert_allclose(payload.view(np.float32), expected, atol=1e-6)
+
+
+@pytest.mark.parametrize(("worker_count", "rank_tolerance"), [(4, 0), (64, 0), (65, 4), (256, 8), (1000, 32)])
+def test_buffers_get_a_sent_value_near_the_median_with_attackers_in_one_site(worker_count, rank_tolerance):
+    slicing, generator = create_slicing(), np.random.default_rng(worker_count)
+    layout, payloads = slicing.layout, np.zeros((worker_count, slicing.layout.buffer_size), np.uint8)
+    columns = {}
+    for spec in layout.get_specs("buffer"):
+        values = np.sort(generator.integers(1, 10**6, (worker_count, spec.size)), axis=0)  # Sites differ the most.
+        values[: worker_count // 10] = -(10**7)
+        columns[spec] = values + (2**60 if spec.dtype == "int64" else 0)
+        for payload, row in zip(payloads, columns[spec], strict=True):
+            layout.get_view(spec, payload)[...] = row.reshape(spec.shape)
+    result = reduce_over_sites(create_config(), slicing, slicing.buffer_index, payloads, np.ones(worker_count), 4)
+    middle = (worker_count - 1) // 2
+    for spec, values in columns.items():
+        nearby = values[middle - rank_tolerance : middle + rank_tolerance + 1]
+        assert (nearby == layout.get_view(spec, result).reshape(-1)).any(axis=0).all()

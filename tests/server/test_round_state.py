@@ -1,0 +1,178 @@
+"""The seal decision, slice placement and the schedule."""
+
+from collections import Counter
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.protocol.messages import Refusal
+from pullpush.server.attempt import advance_schedule
+from pullpush.server.placement import place_slices
+from pullpush.server.round_state import GRACE_FRACTION, RESEND_SECONDS, RoundState, estimate_deadline
+from tests.server.builders import create_config, create_header, create_receipt, create_slicing, list_live_aggregators
+
+SLICING = create_slicing()
+DEADLINE = 10.0
+GRACE = GRACE_FRACTION * DEADLINE
+seeded = settings(derandomize=True, deadline=None, database=None)
+
+
+def open_round(config, number=5, deadline=DEADLINE):
+    state = RoundState(config, SLICING, number, deadline)
+    state.set_placement(place_slices(config, SLICING, list_live_aggregators(config)), 0)
+    decide(state, 0)
+    return state
+
+
+def decide(state, now, connected=None):
+    connected = set(range(state.config.worker_count)) if connected is None else connected
+    return state.decide(now, connected, connected)
+
+
+def deliver(state, workers, now, indices=SLICING.indices, **header):
+    for worker in workers:
+        for index in indices:
+            target = state.placement.get_upload_target(state.config.worker_sites[worker], index)
+            receipt = create_receipt(SLICING, worker, index, create_header(state.number, **header), token=index)
+            state.add_receipt(target, receipt, now)
+
+
+@pytest.mark.parametrize(("workers", "sites", "expected"), [(256, 4, 142), (16, 4, 10), (9, 1, 6), (1, 1, 1)])
+def test_default_quorum(workers, sites, expected):
+    assert create_config(workers, sites).quorum == expected
+
+
+def test_seals_at_once_when_every_connected_worker_delivered():
+    state = open_round(create_config())
+    deliver(state, range(15), 1)
+    assert not decide(state, 1).should_seal
+    assert decide(state, 1, connected=set(range(15))).should_seal
+
+
+def test_waits_below_the_quorum_and_names_the_absent_site():
+    state = open_round(create_config(quorum=16))
+    deliver(state, range(15), 1)
+    verdict = decide(state, 1e6, connected=set(range(15)))
+    assert (verdict.should_seal, verdict.reason) == (False, "15 of 16 contributions; site d unreachable")
+
+
+@seeded
+@given(st.lists(st.floats(0, 100), min_size=9, max_size=9))
+def test_byzantine_workers_cannot_hold_a_round_past_one_grace(delivery_times):
+    state = open_round(create_config(100))
+    deliver(state, range(10, 100), DEADLINE - 1)
+    for worker, delivered_at in enumerate(sorted(delivery_times)):
+        if delivered_at < DEADLINE + GRACE:
+            deliver(state, [worker], delivered_at)
+    assert not decide(state, DEADLINE + GRACE - 0.01).should_seal
+    assert decide(state, DEADLINE + GRACE).should_seal
+
+
+def test_steady_deliveries_of_a_congested_site_extend_the_grace():
+    state = open_round(create_config(100))
+    deliver(state, range(75), 9)
+    for worker in range(75, 90):
+        now = DEADLINE + (worker - 74) * GRACE / 2
+        assert not decide(state, now).should_seal
+        deliver(state, [worker], now)
+
+
+def test_a_minority_cannot_stretch_the_deadline():
+    honest = [create_header(projected_seconds=10)] * 90
+    assert estimate_deadline(honest + [create_header(projected_seconds=1e7)] * 10) == estimate_deadline(honest)
+
+
+def test_lost_aggregator_voids_its_contributions_until_they_are_sent_again():
+    config = create_config()
+    state = open_round(config)
+    deliver(state, range(20), 1)
+    live = list_live_aggregators(config)
+    del live[state.placement.sites["a"][1]]
+    state.set_placement(place_slices(config, SLICING, live, state.placement), DEADLINE)
+    assert set(state.contributions) == set(range(5, 20))
+    assert not decide(state, DEADLINE + RESEND_SECONDS).should_seal
+    deliver(state, range(5), DEADLINE + 1, indices=[1])
+    assert decide(state, DEADLINE + 1).should_seal
+
+
+def test_restarted_worker_replaces_only_an_incomplete_contribution():
+    state = open_round(create_config())
+    deliver(state, [0], 1, indices=[1])
+    deliver(state, [1], 1)
+    target = state.placement.sites["a"][1]
+    assert state.add_refusal(target, Refusal(1, 1, state.number, "duplicate")) is None
+    assert state.add_refusal(target, Refusal(0, 1, state.number, "duplicate")) == 1
+    deliver(state, [0], 2, nonce="second")
+    assert set(state.contributions) == {0, 1}
+
+
+def test_filtered_set_stays_open_until_another_worker_delivers():
+    state = open_round(create_config())
+    deliver(state, range(12), 1)
+    state.reject_sealed(set(range(12)), 10)
+    assert "the filter left 10 of 11" in decide(state, 100).reason
+    deliver(state, [12], 100)
+    assert decide(state, 101).should_seal
+
+
+receipts = st.tuples(st.integers(0, 3), st.sampled_from(SLICING.indices), st.sampled_from([4, 5, 5, 5]), st.booleans())
+
+
+@settings(seeded, max_examples=300)
+@given(st.lists(receipts | st.sampled_from(["aggregator-0", "aggregator-1"]), min_size=20, max_size=80))
+def test_sealed_set_has_a_quorum_of_complete_consistent_and_held_contributions(events):
+    config = create_config(4, 1, quorum=2)
+    state, live, held = open_round(config), list_live_aggregators(config), {}
+    for now, event in enumerate(events):
+        if isinstance(event, str):  # That aggregator restarts.
+            live[event] = str(now)
+            held = {key: value for key, value in held.items() if key[0] != event}
+            state.set_placement(place_slices(config, SLICING, live, state.placement), now)
+        else:
+            worker, index, round_number, is_second = event
+            target, header = state.placement.sites["a"][index], create_header(round_number, str(is_second))
+            held[target, now] = worker, index, header
+            state.add_receipt(target, create_receipt(SLICING, worker, index, header, token=now), now)
+        for worker, contribution in state.contributions.items():
+            assert contribution.header.round == state.number
+            expected = [(worker, index, contribution.header) for index in SLICING.indices]
+            assert [held[location] for location in contribution.locations] == expected
+        assert not decide(state, now).should_seal or len(state.contributions) >= config.quorum
+
+
+@seeded
+@given(st.sets(st.integers(0, 7), max_size=7), st.sampled_from(["spectral", "median"]))
+def test_placement_moves_only_lost_slices_and_prefers_the_own_site(lost, rule):
+    config, slicing = create_config(algorithm=AlgorithmSettings(rule=rule)), create_slicing(slice_count=4)
+    before = place_slices(config, slicing, list_live_aggregators(config))
+    live = {f"aggregator-{index}": "first" for index in range(8) if index not in lost}
+    after = place_slices(config, slicing, live, before)
+    assert set(after.owners) <= live.keys()
+    for site, names in after.sites.items():
+        has_aggregator = any(config.servers[name].site == site for name in live)
+        for old, new in zip(before.sites[site], names, strict=True):
+            assert new in live
+            assert new == old or old not in live
+            assert config.servers[new].site == site or not has_aggregator
+
+
+def test_owners_are_spread_evenly_over_the_sites():
+    config = create_config()
+    owners = place_slices(config, create_slicing(slice_count=8), list_live_aggregators(config)).owners[:8]
+    assert Counter(config.servers[name].site for name in owners) == dict.fromkeys("abcd", 2)
+
+
+@seeded
+@given(st.integers(1, 2000), st.floats(30, 20_000), st.floats(0.5, 12))
+def test_schedule_completes_before_the_wall_clock_deadline(total, seconds_left, round_seconds):
+    completed = round_count = 0
+    has_time = seconds_left > (total + 2) * round_seconds + 10
+    while completed < total:
+        seconds_left -= round_seconds
+        round_count += 1
+        completed = advance_schedule(completed, total, seconds_left, round_seconds)
+    assert completed == total
+    assert seconds_left > 0
+    assert round_count == total or not has_time
