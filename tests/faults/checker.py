@@ -116,7 +116,7 @@ def check_quorum(evidence):
             if earlier < 1 or (earlier in evidence.stored and worker not in evidence.stored[earlier].trusts):
                 yield f"round {number} contains a trace of worker {worker}'s work that round {earlier} did not seal"
     for event in evidence.events[Answered]:
-        if stored := evidence.stored.get(event.round):
+        if (stored := evidence.stored.get(event.round)) and event.reason != "unknown":
             is_mixed_in = event.mark in stored.marks.get(event.worker, [])
             has_no_weight = event.worker in stored.trusts and event.worker not in stored.marks
             if is_mixed_in and not event.is_included:

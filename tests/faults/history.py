@@ -52,7 +52,8 @@ class Answered(Event):
     reason: str | None = None
 
 
-class StatusRead(Event):
+class StatusRead(Event, kw_only=True):
+    leader: str = ""
     state: str
     reason: str
 

@@ -100,7 +100,7 @@ def run_reader(config, history_directory, name, interval_seconds):
 
     def poll_status(client):
         status = client.get_status()
-        recorder.record(StatusRead(state=status.state, reason=status.reason))
+        recorder.record(StatusRead(leader=status.leader, state=status.state, reason=status.reason))
 
     def reread_model(client):
         head_round = client.get_head().round

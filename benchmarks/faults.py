@@ -1,0 +1,127 @@
+"""The long fault suite: `python -m benchmarks.faults`. Needs Linux with user namespaces, iproute2 and etcd.
+
+Each seed is one run in network namespaces of its own. Prints the violations and the time that each kind of fault added.
+"""
+
+import json
+import math
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import typer
+
+from tests.faults.catalog import KINDS
+from tests.faults.checker import find_violations
+from tests.faults.cluster import SITES, FaultCluster, StallError
+from tests.faults.history import Answered, Crashed, Fault
+from tests.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
+from tests.faults.network import NAMESPACE_COMMAND, Network
+from tests.faults.round_times import format_distributions, get_added_seconds
+
+FAULTS_PER_SEED = 40
+OVERLAP_PROBABILITY = 0.25
+
+
+def plan_faults(seed, pattern):
+    """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
+    generator, names = random.Random(seed), [name for name in KINDS if pattern in name]
+    random.Random(0).shuffle(names)
+    overlapping = [name for name, kind in KINDS.items() if kind.can_overlap]
+    groups, index = [], seed * (FAULTS_PER_SEED // 2)
+    while (remaining := FAULTS_PER_SEED - sum(map(len, groups))) > 0:
+        if remaining > 3 and generator.random() < OVERLAP_PROBABILITY:
+            first = generator.choice(names)
+            groups.append([first, *generator.sample([each for each in overlapping if each != first], 3)])
+        else:
+            groups.append([names[(index := index + 1) % len(names)]])
+    return generator.sample(groups, len(groups))
+
+
+def run_seed(directory, seed, pattern, parameter_count):
+    """Writes result.json. The directory keeps its logs, histories and disks only if there was a violation."""
+    generator, network = random.Random(seed), Network(SITES)
+    with FaultCluster(directory, network=network, parameter_count=parameter_count) as cluster:
+        group = ["start"]
+        try:
+            cluster.start_all()
+            for group in plan_faults(seed, pattern):
+                print(f"{time.time():.3f} round {cluster.head_round}: {group}", flush=True)
+                if len(group) == 1:
+                    inject_fault(cluster, generator, group[0])
+                else:
+                    inject_overlapping_faults(cluster, generator, group)
+            cluster.wait_for_repairs()
+        except StallError as error:
+            cluster.recorder.record(Crashed(error=f"{group}: {error}"))
+        evidence = cluster.collect_evidence()
+    network.close()
+    result = {
+        "violations": find_violations(evidence),
+        "fault_count": len(evidence.events[Fault]),
+        "round_count": evidence.head_round,
+        "outcomes": Counter(event.reason or "included" for event in evidence.events[Answered]),
+        "added": [(fault.kind, seconds) for fault, seconds in get_added_seconds(evidence)],
+    }
+    if not result["violations"]:
+        shutil.rmtree(directory / "data")
+    (directory / "result.json").write_text(json.dumps(result))
+
+
+def main(
+    fault_count: int = 1000,
+    first_seed: int = 0,
+    job_count: int = 4,
+    kind: str = typer.Option("", help="Only kinds of fault whose name contains this."),
+    parameter_count: int = 0,
+    output_directory: Path = Path("runs/faults"),
+    seed: int | None = typer.Option(None, hidden=True),
+):
+    if seed is not None:
+        return run_seed(output_directory.absolute() / f"seed-{seed}", seed, kind, parameter_count)
+    environment = os.environ | {"OMP_NUM_THREADS": "1"}
+    environment["PATH"] += os.pathsep + str(Path(__file__).parent.parent / ".tools/etcd/usr/bin")
+    output_directory.mkdir(parents=True, exist_ok=True)
+
+    def run_in_namespace(each):
+        shutil.rmtree(output_directory / f"seed-{each}", ignore_errors=True)
+        command = [*NAMESPACE_COMMAND, sys.executable, "-m", "benchmarks.faults", *sys.argv[1:], f"--seed={each}"]
+        with (output_directory / f"seed-{each}.log").open("w") as log:
+            subprocess.run(command, env=environment, stdout=log, stderr=log, check=False)
+        path = output_directory / f"seed-{each}" / "result.json"
+        result = json.loads(path.read_text()) if path.exists() else {"violations": {"harness": [f"see {log.name}"]}}
+        print(f"seed {each}: {result.get('fault_count', 0)} faults", flush=True)
+        for name, messages in result["violations"].items():
+            print(f"  {name}: {len(messages)} violations", *messages[:3], sep="\n    ", flush=True)
+        return result
+
+    with ThreadPoolExecutor(job_count) as pool:
+        seeds = range(first_seed, first_seed + math.ceil(fault_count / FAULTS_PER_SEED))
+        results = list(pool.map(run_in_namespace, seeds))
+    raise typer.Exit(bool(print_totals(results)))
+
+
+def print_totals(results):
+    """Returns the number of violations."""
+    added, totals, outcomes = defaultdict(list), Counter(), Counter()
+    for result in results:
+        for name, seconds in result.get("added", []):
+            if not name.startswith(OVERLAP_PREFIX) and KINDS[name].blocks is None:
+                added[name].append(seconds)
+        totals.update(faults=result.get("fault_count", 0), rounds=result.get("round_count", 0))
+        totals.update(violations=sum(map(len, result["violations"].values())))
+        outcomes.update(result.get("outcomes", {}))
+    print("Time added to one round by single faults that the run must survive:", format_distributions(added), sep="\n")
+    print(f"updates: {dict(outcomes)}")
+    print(", ".join(f"{count} {name}" for name, count in totals.items()))
+    return totals["violations"]
+
+
+if __name__ == "__main__":
+    typer.run(main)

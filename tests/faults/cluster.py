@@ -1,0 +1,229 @@
+"""A recorded cluster on real etcd, in four sites, whose processes and disks a test can break."""
+
+import signal
+import time
+
+from pullpush import Client, save_model
+from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.local_cluster import LOOPBACK, PortReservations
+from pullpush.cli.topology import create_server_process, plan_servers
+from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.protocol.credentials import create_credentials
+from tests.faults import marks
+from tests.faults.checker import Evidence
+from tests.faults.disk import summarize_disk
+from tests.faults.forked import ForkedProcess, Launch
+from tests.faults.history import Answered, Crashed, HistoryReader, Observed, Recorder, StatusRead
+from tests.faults.instruments import drop_unsynced_writes
+
+SITES = ("a", "b", "c", "d")
+READER_SITES = ("a", "c", "d")
+TIMEOUT_SECONDS = 90.0
+
+
+class StallError(AssertionError):
+    """An expected condition did not come about within TIMEOUT_SECONDS."""
+
+
+class FaultCluster:
+    """Sites a, b and c each have a coordinator, a replica and an etcd member; all four have an aggregator and workers.
+
+    Without `network`, everything is on loopback. Every setting but the rounds and the steps has its default.
+    """
+
+    def __init__(
+        self,
+        directory,
+        *,
+        network=None,
+        workers_per_site=3,
+        aggregator_count=4,
+        parameter_count=0,
+        defects=(),
+        train_seconds=0.2,
+        is_uniform=False,
+        **run_settings,
+    ):
+        self._ports, self.network = PortReservations(), network
+        hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
+        servers = plan_servers({site: [hosts[site]] for site in SITES}, True, lambda _: self._ports.allocate_port())
+        unused = {f"aggregator-{index}" for index in range(aggregator_count, len(SITES))}
+        document = ClusterFile(
+            run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
+            servers=tuple(server for server in servers if server.name not in unused),
+            workers=tuple(WorkerGroup(host=hosts[site], site=site, count=workers_per_site) for site in SITES),
+        )
+        self.config = config = Config(document, directory / "cluster.toml")
+        config.resolve_path("logs").mkdir(parents=True)
+        create_credentials(config, 0)
+        document.save(config.path)
+        save_model(
+            config.resolve_path(config.run.initial_model), marks.create_model(config.worker_count, parameter_count)
+        )
+        self.sites = {name: server.site for name, server in config.servers.items()}
+        self.sites |= {f"worker-{index}": site for index, site in enumerate(config.worker_sites)}
+        self.sites |= {f"reader-{index}": site for index, site in enumerate(READER_SITES)}
+        self.processes = {}
+        for name, site in self.sites.items():
+            if name.startswith("etcd"):
+                self.processes[name] = create_server_process(config, name, config.resolve_path("logs", f"{name}.log"))
+                self.processes[name].command[:0] = network.get_command_prefix(site) if network else []
+            else:
+                namespace_path = network and network.get_namespace_path(site)
+                launch = Launch(name, config.path, namespace_path, defects, train_seconds, is_uniform)
+                self.processes[name] = ForkedProcess(launch)
+        self.recorder = Recorder(config.resolve_path("history"), "injector-0")
+        self.events, self.head_round, self.status = [], -1, None
+        self.damaged_files = {}
+        """The original content of each file that a replica has yet to repair."""
+        self._history, self._started = HistoryReader(config.resolve_path("history")), set()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.kill(*self.processes)
+        self.recorder.close()
+        self._ports.close()
+
+    def get_names(self, *roles, site=None):
+        """Returns the processes with one of `roles`, by default all servers and workers."""
+        roles = roles or ("etcd", "replica", "aggregator", "coordinator", "worker")
+        return [name for name, each in self.sites.items() if name.startswith(roles) and site in (None, each)]
+
+    def start(self, *names):
+        """Starts the processes that are not running, and resumes those that are paused."""
+        for name in names:
+            if self.processes[name].is_running:
+                self.processes[name].send_signal(signal.SIGCONT)
+            else:
+                self.processes[name].start()
+            self._started.add(name)
+
+    def start_all(self):
+        self.start(*self.processes)
+        self.wait_for_rounds(3)
+        self.wait_until_healthy()
+
+    def pause(self, *names):
+        for name in names:
+            self.processes[name].send_signal(signal.SIGSTOP)
+
+    def kill(self, *names):
+        """Kills processes at the same instant: all are paused before the first one ends."""
+        self._started -= set(names)
+        self.pause(*names)
+        for name in names:
+            self.processes[name].kill()
+
+    def cut_power(self, *names):
+        self.kill(*names)
+        for name in set(names) & set(self.get_names("replica")):
+            drop_unsynced_writes(self.config.get_data_directory(name))
+
+    def stop_at_point(self, name, point):
+        """Starts the process if necessary, and returns once it has paused itself at one of instruments.POINTS."""
+        control = self.processes[name].control
+        control.point = point.encode()
+        self.start(name)
+        self.wait_until(lambda: not control.point, f"{name} reaches the point {point!r}")
+        time.sleep(0.02)
+
+    def poll(self):
+        """Reads the new events, and records each process that ended by itself."""
+        for event in self._history.read_new_events():
+            self.events.append(event)
+            if isinstance(event, Observed):
+                self.head_round = max(self.head_round, event.round)
+            elif isinstance(event, StatusRead):
+                self.status = event
+        for name in sorted(self._started):
+            if code := self.processes[name].get_exit_code():
+                self._started.remove(name)
+                self.recorder.record(Crashed(error=f"{name} exited with code {code}"))
+
+    def wait_until(self, predicate, description):
+        """Returns the predicate's first true value."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            self.poll()
+            if value := predicate():
+                return value
+            if time.monotonic() > deadline:
+                raise StallError(f"timed out until {description}; head round {self.head_round}, {self.status}")
+            time.sleep(0.05)
+
+    def wait_for_rounds(self, round_count):
+        self.poll()
+        expected_round = self.head_round + round_count
+        self.wait_until(lambda: self.head_round >= expected_round, f"round {expected_round} is committed")
+
+    def wait_for_event(self, event_type, predicate, description):
+        """Returns an event, recorded after this call began, for which `predicate` holds."""
+        self.poll()
+        first_index = len(self.events)
+
+        def find_event():
+            return next(
+                (each for each in self.events[first_index:] if type(each) is event_type and predicate(each)), None
+            )
+
+        return self.wait_until(find_event, description)
+
+    def wait_for_contribution(self, name):
+        self.wait_for_event(Answered, lambda event: event.actor == name and event.is_included, f"{name} contributes")
+
+    def get_leader(self):
+        return self.wait_for_event(StatusRead, lambda status: status.state != "starting", "a coordinator leads").leader
+
+    def get_etcd_leader(self):
+        gateway, members = EtcdGateway(self.config), self.config.get_servers("etcd")
+
+        def find_leader():
+            statuses = {member.name: gateway.call(member, "maintenance/status", {}) for member in members}
+            return next(
+                (name for name, each in statuses.items() if each.get("leader") == each["header"]["member_id"]), None
+            )
+
+        return self.wait_until(find_leader, "etcd has a leader")
+
+    def wait_for_replicas(self):
+        """Returns once every replica is ready and has the rounds that were committed before this call."""
+        self.poll()
+        expected_round = self.head_round
+        with Client(self.config.path) as client:
+
+            def is_caught_up():
+                statuses = client.get_replica_statuses().values()
+                return all(
+                    each and each.is_ready and each.head and each.head.round >= expected_round for each in statuses
+                )
+
+            self.wait_until(is_caught_up, f"every replica has round {expected_round}")
+
+    def wait_for_repairs(self):
+        for path, content in self.damaged_files.items():
+            self.wait_until(lambda: path.exists() and path.read_bytes() == content, f"{path} is repaired")  # noqa: B023
+        self.damaged_files = {}
+
+    def wait_until_healthy(self):
+        """Returns once every replica is up to date, every etcd member votes, and every worker has contributed."""
+        self.poll()
+        first_index, gateway = len(self.events), EtcdGateway(self.config)
+        self.wait_for_replicas()
+        self.wait_until(lambda: all(map(gateway.is_voting, self.config.get_servers("etcd"))), "every etcd member votes")
+
+        def get_absent_workers():
+            present = {each.actor for each in self.events[first_index:] if getattr(each, "is_included", False)}
+            return set(self.get_names("worker")) - present
+
+        self.wait_until(lambda: not get_absent_workers(), "every worker contributes")
+
+    def collect_evidence(self):
+        """Kills every process, and returns the history and what the disks hold."""
+        self.poll()
+        self.kill(*self.processes)
+        self.poll()
+        directories = map(self.config.get_data_directory, self.get_names("replica"))
+        disks = [summarize_disk(directory, self.config.worker_count) for directory in directories]
+        return Evidence(self.config, self.events, disks)

@@ -1,0 +1,70 @@
+"""Deliberate defects, applied inside forked processes, which show that each check can fail."""
+
+import dataclasses
+import os
+
+import msgspec
+
+from pullpush.config import Config
+from pullpush.server.aggregator import Aggregator
+from pullpush.server.chain import Chain
+from pullpush.server.etcd_log import EtcdLog
+from pullpush.worker.array_worker import ArrayWorker
+
+
+def skip_fsync(name):
+    os.fsync = lambda descriptor: None
+
+
+def skip_fencing(name):
+    """A deposed leader goes on, and the log and the replicas take whichever record arrives last."""
+    advance, post = Chain.advance, EtcdLog._post
+
+    async def accept(*arguments):
+        return True
+
+    async def post_without_fence(self, path, body):
+        is_commit = "failure" in body
+        return await post(self, path, body | {"compare": []} if is_commit else body)
+
+    async def overwrite_record(self, target):
+        if 0 < target.round <= self.head_round:
+            return self.store.write_record(target)
+        await advance(self, target)
+
+    EtcdLog.renew_leadership, EtcdLog._post = accept, post_without_fence
+    Chain.advance = overwrite_record
+
+
+def skip_parent_check(name):
+    check = Aggregator._check_contribution
+
+    def check_without_parent(self, worker, index, header, size):
+        if self._announcement:
+            header = msgspec.structs.replace(header, parent_hash=self._announcement.head.model_hash)
+        return check(self, worker, index, header, size)
+
+    Aggregator._check_contribution = check_without_parent
+
+
+def send_stale_parent(name):
+    """Worker 0 names the grandparent model. Correct servers refuse it."""
+    begin_round = ArrayWorker.begin_round
+
+    def begin_stale_round(self):
+        if (current := begin_round(self)) and current.number > 1:
+            current = self._round = dataclasses.replace(current, parent_hash=self.verified_commit.parent_hash)
+        return current
+
+    if name == "worker-0":
+        ArrayWorker.begin_round = begin_stale_round
+
+
+def lower_quorum(name):
+    get_quorum = Config.quorum.func
+    Config.quorum = property(lambda config: get_quorum(config) - 1)
+
+
+def accept_one_replica(name):
+    if name.startswith("coordinator"):
+        Config.replica_majority = 1

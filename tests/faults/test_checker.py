@@ -1,0 +1,173 @@
+"""Each check passes a correct history, and names the defect of a bad one."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from tests.faults import marks
+from tests.faults.checker import Evidence, find_violations
+from tests.faults.disk import DiskSummary, StoredRound
+from tests.faults.history import Answered, Crashed, Fault, HistoryReader, Observed, Recorder, Sent, StatusRead
+
+CONFIG = SimpleNamespace(replica_majority=2, quorum=2, min_local_steps=2, run=SimpleNamespace(local_steps=10))
+
+
+def observe(actor, source, number, time, **fields):
+    fields = {"model_hash": f"hash{number}", "parent_hash": f"hash{number - 1}", "requested_at": time - 0.5} | fields
+    return Observed(actor=actor, source=source, round=number, time=time, **fields)
+
+
+class History:
+    """Rounds 0 to 3, where round r is sent at time 10r - 5 and seen at 10r. Worker 2 is always late."""
+
+    def __init__(self):
+        self.disks = [DiskSummary(f"replica-{index}", list(map(self._store, range(4))), [], []) for index in range(3)]
+        self.events, self.sent, self.answered = [], {}, {}
+        for number in range(4):
+            for actor, source in (
+                ("reader-0", "head"),
+                ("reader-1", "head"),
+                ("reader-0", "stream"),
+                ("worker-0", "worker"),
+            ):
+                self.events.append(observe(actor, source, number, 10 * number, copy_count=2))
+            for worker in range(3 if number else 0):
+                identity = {"worker": worker, "round": number, "mark": 10 * number + worker}
+                self.sent[number, worker] = Sent(
+                    **identity,
+                    parent_hash=f"hash{number - 1}",
+                    steps=10,
+                    start_probe=[number - 1],
+                    time=10 * number - 5,
+                )
+                self.answered[number, worker] = Answered(**identity, is_included=worker < 2, time=10 * number)
+
+    @staticmethod
+    def _store(number):
+        workers = [0, 1] if number else []
+        return StoredRound(
+            round=number,
+            parent_hash=f"hash{number - 1}",
+            model_hash=f"hash{number}",
+            replayed_hash=f"hash{number}",
+            trusts=dict.fromkeys(workers, 1.0),
+            contributors=workers,
+            marks={worker: [10 * number + worker] for worker in workers},
+            probe=[number],
+        )
+
+    def add(self, *events):
+        self.events += events
+
+    def change_stored(self, number, disk_count=3, **fields):
+        for disk in self.disks[:disk_count]:
+            for name, value in fields.items():
+                setattr(disk.rounds[number], name, value)
+
+    def find_violations(self, clock_error_seconds=0.0):
+        events = [*self.events, *self.sent.values(), *self.answered.values()]
+        return find_violations(Evidence(CONFIG, events, self.disks, clock_error_seconds))
+
+
+def create_outage(started_at, ended_at):
+    return Fault(kind="kill", target="", started_at=started_at, time=ended_at, outage="storage")
+
+
+BAD_HISTORIES = {
+    "check_durability": {
+        "intact on 1 disks": lambda h: [disk.rounds.pop() for disk in h.disks[:2]],
+        "intact on 0 disks": lambda h: h.add(observe("worker-0", "worker", 4, 40)),
+        "replays to other": lambda h: h.change_stored(2, 1, replayed_hash="other"),
+        "cannot be replayed": lambda h: h.change_stored(3, replayed_hash=None),
+        "differs from the replayed model": lambda h: h.disks[0].wrong_snapshots.append("snapshot0"),
+        "read bytes with hash other": lambda h: h.add(observe("reader-0", "model", 1, 35, model_hash="other")),
+        "while it was on 1 disks": lambda h: h.add(observe("worker-1", "worker", 2, 19, copy_count=1)),
+    },
+    "check_order": {
+        "round 3 has 2 models": lambda h: h.change_stored(3, 1, model_hash="other", replayed_hash="other"),
+        "round 2 has 2 models": lambda h: h.add(observe("worker-1", "worker", 2, 21, model_hash="other")),
+        "round 1 has 2 models": lambda h: h.change_stored(2, parent_hash="other"),
+        "2 contributor lists": lambda h: h.add(observe("reader-0", "head", 3, 31, contributors=(0, 2))),
+        "got round 1 after round 2": lambda h: h.add(observe("worker-0", "worker", 1, 21)),
+        "gave round 2 after round 0": lambda h: h.add(*(observe("reader-1", "stream", r, 30 + r) for r in (0, 2))),
+        "after round 2 had been seen": lambda h: h.add(observe("reader-2", "head", 1, 21)),
+    },
+    "check_quorum": {
+        "fewer than Q": lambda h: h.change_stored(2, marks={0: [20]}, contributors=[0]),
+        "but contains updates of [0, 1]": lambda h: h.change_stored(2, contributors=[0, 1, 2]),
+        "but contains updates of [0, 1, 2]": lambda h: h.change_stored(2, marks={0: [20], 1: [21], 2: [22]}),
+        "was sent for round 1": lambda h: h.change_stored(2, marks={0: [20], 1: [11]}),
+        "it never sent": lambda h: h.sent.pop((2, 1)),
+        "differs between slices": lambda h: h.change_stored(2, marks={0: [20], 1: [marks.ABSENT, 21]}),
+        "with parent hash0": lambda h: setattr(h.sent[2, 1], "parent_hash", "hash0"),
+        "has 1 steps": lambda h: setattr(h.sent[2, 1], "steps", 1),
+        "did not start from the parent": lambda h: setattr(h.sent[2, 1], "start_probe", [0]),
+        "trace of worker 2": lambda h: h.change_stored(2, traces=[(1, 2)]),
+        "refused as": lambda h: setattr(h.answered[2, 1], "is_included", False),
+        "reported as included": lambda h: setattr(h.answered[2, 2], "is_included", True),
+    },
+    "check_pause": {
+        "round 2 was committed during": lambda h: h.add(create_outage(11, 21)),
+        "did not name the cause": lambda h: h.add(
+            create_outage(11, 19), StatusRead(time=18, state="paused", reason="")
+        ),
+        "did not resume": lambda h: h.add(create_outage(31, 32)),
+    },
+    "check_liveness": {"exited": lambda h: h.add(Crashed(actor="worker-0", error="exited"))},
+    "check_coverage": {"0 readers": lambda h: h.events.clear()},
+}
+
+
+@pytest.mark.parametrize(
+    ("check", "message"), [(check, each) for check, cases in BAD_HISTORIES.items() for each in cases]
+)
+def test_bad_history_is_reported(check, message):
+    history = History()
+    BAD_HISTORIES[check][message](history)
+    assert message in "\n".join(history.find_violations()[check])
+
+
+def test_correct_history_passes():
+    history = History()
+    history.change_stored(2, traces=[(1, 0)])
+    history.disks[2].rounds.clear()
+    history.add(create_outage(16, 24), StatusRead(time=23, state="paused", reason="waiting for replica-0"))
+    assert history.find_violations() == {}
+
+
+def test_stale_head_within_the_clock_error_passes():
+    history = History()
+    history.add(observe("reader-2", "head", 1, 21))
+    assert history.find_violations(clock_error_seconds=1) == {}
+
+
+def create_aggregate(*updates):
+    """Returns the sum of (weight, worker, round, mark) updates."""
+    total = marks.create_model(4)
+    for weight, *identity in updates:
+        update = marks.create_model(4)
+        marks.add_update(update, 4, *identity)
+        for name in marks.TENSOR_NAMES:
+            total[name] += np.float32(weight) * update[name]
+    return total
+
+
+def test_marks_show_each_update_and_any_trace():
+    aggregate = create_aggregate((0.5, 0, 5, 77), (0.01, 1, 5, 2**32 - 1), (0.002, 3, 4, 99))
+    assert marks.decode_marks(aggregate, 4, 5) == ({0: [77], 1: [2**32 - 1]}, [(4, 3)])
+
+
+def test_marks_show_mixed_and_partial_updates():
+    aggregate = create_aggregate((0.3, 0, 5, 77), (0.1, 0, 5, 99), (0.3, 1, 5, 55))
+    aggregate[marks.TENSOR_NAMES[3]][:] = 0
+    assert marks.decode_marks(aggregate, 4, 5)[0] == {0: [marks.GARBLED, marks.ABSENT], 1: [marks.ABSENT, 55]}
+
+
+def test_history_ignores_a_torn_last_line(tmp_path):
+    recorder = Recorder(tmp_path, "worker-0")
+    recorder.record(Crashed(error="whole"))
+    recorder.close()
+    with next(tmp_path.iterdir()).open("ab") as file:
+        file.write(b'{"type":"Cra')
+    assert [event.error for event in HistoryReader(tmp_path).read_new_events()] == ["whole"]

@@ -1,0 +1,73 @@
+"""The checks catch deliberately broken servers and workers, in real runs."""
+
+import random
+import time
+
+from tests.faults import defects
+from tests.faults.catalog import KINDS
+from tests.faults.checker import find_violations
+from tests.faults.cluster import FaultCluster
+from tests.faults.history import Answered, Fault
+
+
+def collect_messages(cluster):
+    return {name: "\n".join(messages) for name, messages in find_violations(cluster.collect_evidence()).items()}
+
+
+def commit_during_outage(cluster, outage, names):
+    cluster.kill(*names)
+    started_at = time.time()
+    cluster.wait_for_rounds(3)
+    cluster.recorder.record(Fault(kind="kill", target="", started_at=started_at, outage=outage))
+
+
+def test_missing_fsync_violates_durability(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.skip_fsync]) as cluster:
+        cluster.start_all()
+        with KINDS["power loss all at announced"].inject(cluster, random.Random(0)):
+            assert "round 1 is intact on 0 disks" in collect_messages(cluster)["check_durability"]
+
+
+def test_missing_fencing_violates_durability(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.skip_fencing]) as cluster:
+        coordinators = cluster.get_names("coordinator")
+        cluster.start(*(name for name in cluster.processes if name not in coordinators[1:]))
+        cluster.wait_for_rounds(3)
+        cluster.stop_at_point(coordinators[0], "stored")
+        cluster.start(coordinators[1])
+        cluster.wait_for_rounds(3)
+        cluster.stop_at_point(coordinators[1], "replicated")
+        cluster.stop_at_point(coordinators[0], "replicated")
+        assert "disks, fewer than 2" in collect_messages(cluster)["check_durability"]
+
+
+def test_missing_parent_check_violates_quorum(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.send_stale_parent, defects.skip_parent_check]) as cluster:
+        cluster.start_all()
+        assert "an update of worker 0 that was sent for round" in collect_messages(cluster)["check_quorum"]
+
+
+def test_correct_servers_refuse_a_stale_parent(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.send_stale_parent]) as cluster:
+        cluster.start(*cluster.processes)
+        cluster.wait_for_event(Answered, lambda event: event.reason == "wrong-parent", "a stale parent is refused")
+        cluster.wait_for_rounds(3)
+        assert "check_quorum" not in collect_messages(cluster)
+
+
+def test_lowered_quorum_violates_quorum_and_pause(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.lower_quorum]) as cluster:
+        cluster.start_all()
+        commit_during_outage(cluster, "quorum", cluster.get_names("worker")[cluster.config.quorum - 1 :])
+        messages = collect_messages(cluster)
+    assert "contains 6 updates, fewer than Q = 7" in messages["check_quorum"]
+    assert "was committed during the quorum outage" in messages["check_pause"]
+
+
+def test_minority_storage_violates_durability_and_pause(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.accept_one_replica]) as cluster:
+        cluster.start_all()
+        commit_during_outage(cluster, "storage", ["replica-1", "replica-2"])
+        messages = collect_messages(cluster)
+    assert "while it was on 1 disks" in messages["check_durability"]
+    assert "was committed during the storage outage" in messages["check_pause"]

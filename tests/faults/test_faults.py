@@ -1,0 +1,42 @@
+"""The quick, seeded part of the fault suite. benchmarks/faults.py is the long part, and adds partitions."""
+
+import random
+
+import pytest
+
+from tests.faults.checker import find_violations
+from tests.faults.cluster import FaultCluster
+from tests.faults.injector import inject_fault, inject_overlapping_faults
+
+PLANS = {
+    "leader": ["pause coordinator at stored", "kill coordinator at logged", "kill etcd leader", "clock jump"],
+    "aggregator": ["kill aggregator at received", "pause aggregator at sealed", "power loss site"],
+    "worker": [
+        "kill worker at training",
+        "pause worker at uploading",
+        "kill worker at committed",
+        "pause worker at downloading",
+        "kill too many of worker",
+    ],
+    "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on two replicas"],
+    "disk": ["old disk replica", "replace every replica", "empty disk etcd", "flipped byte replica"],
+}
+
+
+@pytest.mark.parametrize("plan", PLANS)
+def test_promises_hold_under_faults(tmp_path, plan):
+    generator = random.Random(plan)
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        for name in PLANS[plan]:
+            inject_fault(cluster, generator, name)
+        cluster.wait_for_repairs()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_promises_hold_under_overlapping_faults(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        names = ["power loss replica at recorded", "kill every coordinator", "pause etcd", "restart aggregator"]
+        inject_overlapping_faults(cluster, random.Random(0), names)
+        assert find_violations(cluster.collect_evidence()) == {}
