@@ -61,7 +61,7 @@ def run_worker(options, config, index, tensors, specs, noise):
             slowdown = slowdowns[index] / np.median(slowdowns) if options.stragglers else 1.0
             seconds = options.compute_seconds * slowdown
             if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
-                seconds -= (time.time() + seconds / 2) % seconds - seconds / 2
+                seconds -= time.time() % seconds
             offset = generator.integers(len(noise) - len(worker.parameters))
             worker.parameters += noise[offset : offset + len(worker.parameters)]
             step_count = 0
@@ -211,7 +211,9 @@ def main():
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--compute-seconds", type=float, default=13.0, help="the median worker's time for H steps")
     parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
-    parser.add_argument("--together", action="store_true", help="end all workers' steps at the same instant")
+    parser.add_argument(
+        "--together", action="store_true", help="end all steps on a wall-clock multiple of --compute-seconds"
+    )
     parser.add_argument(
         "--trace", action="store_true", help="print each worker's seconds from its last step to each phase"
     )

@@ -190,9 +190,14 @@ class Client:
         """Takes the newest record among a majority of ready replicas, then waits until a majority holds it."""
         statuses, answer_count = await self._read_majority(awaited_round, -1) if self.config else ([], 0)
         if answer_count == 0 and (stores := self._directories.stores):
-            last = max(store.find_last_round() for store in stores)
-            if last < 0:
+            last_rounds = [store.find_last_round() for store in stores]
+            if (last := max(last_rounds)) < 0:
                 raise UnavailableError("no replica answers, and no round is stored on this machine")
+            if last_rounds.count(last) <= len(stores) // 2:
+                directory = stores[last_rounds.index(last)].directory
+                raise UnavailableError(
+                    f"round {last} is on a minority of replicas; resume the run, or read {directory}"
+                )
             self._source, head = self._directories, await self._directories.read_record(last)
         else:
             majority = self._get_transport().config.replica_majority

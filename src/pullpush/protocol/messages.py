@@ -35,8 +35,9 @@ class Announcement(Struct, frozen=True, kw_only=True):
 
     epoch: int
     head: Commit
-    head_workers: bytes
-    """Bit i (little-endian) is set if worker i was in the head's sealed set."""
+    sealed_nonce: str | None = None
+    """The nonce of the receiving worker's newest contribution that is in a commit, from `first_known_round` on."""
+    first_known_round: int = 0
     placement: Placement
     remaining_seconds: float | None = None
     """Time until contributions are due; None while there is no deadline."""
@@ -60,7 +61,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     run_id: Token
     round: RoundNumber
     parent_hash: Token
-    nonce: Token
+    nonce: Annotated[str, Meta(max_length=16)]
     steps: int
     train_seconds: Seconds
     projected_seconds: Seconds

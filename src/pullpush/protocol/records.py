@@ -65,6 +65,8 @@ class SealedContribution(Struct, frozen=True, array_like=True):
     train_seconds: float
     trust: float
     """The part of its nominal weight that the rule left it, from 0 (filtered) to 1."""
+    nonce: str = ""
+    """Tells the worker which of its contributions this was."""
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):

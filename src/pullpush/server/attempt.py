@@ -131,7 +131,11 @@ class Attempt:
         )
         sealed = (
             SealedContribution(
-                worker, member.header.steps, round(member.header.train_seconds, 4), float(f"{trust:.3g}")
+                worker,
+                member.header.steps,
+                round(member.header.train_seconds, 4),
+                float(f"{trust:.3g}"),
+                member.header.nonce,
             )
             for (worker, member), trust in zip(self.sealed.items(), self.weighing.trust, strict=True)
         )

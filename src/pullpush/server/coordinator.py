@@ -130,7 +130,7 @@ class Coordinator(Service):
         async def send_announcements() -> object:
             while True:
                 version, leader = self._announcement_version, self._leader
-                await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.get_announcement()))
+                await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.get_announcement(worker)))
                 if leader and worker in leader.run.revoked:
                     return None
                 while version == self._announcement_version:

@@ -8,7 +8,6 @@ from collections import Counter, deque
 from collections.abc import Callable, Set
 
 import msgspec
-import numpy as np
 
 from pullpush.config import Config
 from pullpush.errors import RunFailedError, UnavailableError
@@ -77,13 +76,14 @@ class Leader:
         """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
         await race(self._links.run(), self._commit_rounds())
 
-    def get_announcement(self) -> Announcement:
-        """Returns the announcement as of now."""
+    def get_announcement(self, worker: int = -1) -> Announcement:
+        """Returns the announcement as of now, for a worker or else for an aggregator."""
         deadline_at = self._round.deadline_at
         return Announcement(
             epoch=self._epoch,
             head=self.run.head.commit,
-            head_workers=self._head_workers,
+            sealed_nonce=self.run.sealed_nonces.get(worker),
+            first_known_round=self.run.first_known_round,
             placement=self._round.placement,
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             attempt=self._attempt_id,
@@ -145,9 +145,6 @@ class Leader:
     def _open_round(self) -> None:
         head = self.run.head
         self._round = RoundState(self._config, self.run.slicing, head.round + 1, head.next_deadline_seconds)
-        included = np.zeros(max((member.worker + 1 for member in head.sealed), default=0), bool)
-        included[[member.worker for member in head.sealed]] = True
-        self._head_workers = np.packbits(included, bitorder="little").tobytes()
         self._attempt_id: str | None = None
         self._failure_count = 0
         self._opened_at = self._sealed_at = time.monotonic()

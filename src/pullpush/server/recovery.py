@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -38,15 +38,19 @@ class RunState:
     slicing: Slicing
     first_commit: Commit
     head: Record
-    recent_commits: list[Commit]
-    """From the newest snapshot to the head."""
     history: Floats
     revoked: frozenset[int]
+    first_known_round: int
+    recent_commits: list[Commit] = field(default_factory=list)
+    """From the newest snapshot to the head."""
+    sealed_nonces: dict[int, str] = field(default_factory=dict)
+    """By worker: its newest contribution in a round from `first_known_round` on."""
 
     def advance(self, record: Record, history: Floats) -> None:
         """Makes `record` the head."""
         first = self.slicing.get_snapshot_round(record.round)
         self.recent_commits = [commit for commit in (*self.recent_commits, record.commit) if commit.round >= first]
+        self.sealed_nonces |= {member.worker: member.nonce for member in record.sealed}
         self.head, self.history = record, history
 
 
@@ -98,9 +102,11 @@ async def recover_run(
     assert first.manifest is not None
     first.manifest.check_config(config)
     slicing = Slicing(first.manifest)
-    recent = await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1)
-    commits = [record.commit for record in (*recent, head)]
-    return RunState(slicing, first.commit, head, commits, history, frozenset(revoked | set(head.revoked)))
+    first_round = slicing.get_snapshot_round(head.round)
+    run = RunState(slicing, first.commit, head, history, frozenset(revoked | set(head.revoked)), first_round)
+    for record in (*await source.read_records(first_round, head.round - 1), head):
+        run.advance(record, history)
+    return run
 
 
 async def _read_history(config: Config, source: ReplicaSource, head: Record) -> Floats:

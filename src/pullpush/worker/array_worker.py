@@ -18,7 +18,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.concurrency import LoopThread
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
-from pullpush.protocol.messages import Announcement, ContributionHeader, JoinReply, WorkerReport
+from pullpush.protocol.messages import ContributionHeader, JoinReply, WorkerReport
 from pullpush.protocol.model_file import save_model
 from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
 from pullpush.protocol.records import Commit
@@ -42,7 +42,10 @@ class Round:
 
 @dataclass(frozen=True)
 class Outcome:
-    """Whether the commit's sealed set has this worker's contribution, and otherwise why not."""
+    """Whether the commit's sealed set has this worker's contribution, and otherwise why not.
+
+    The reason is "unknown" if the worker was cut off across a change of leader and cannot learn the answer.
+    """
 
     is_included: bool
     reason: str | None = None
@@ -87,6 +90,7 @@ class ArrayWorker:
             self.close()
             raise
         self._round: Round | None = None
+        self._nonce: str | None = None
         self._setup_seconds: deque[float] = deque([0.0], maxlen=3)
         self._upload_seconds: deque[float] = deque(maxlen=3)
         self._started_at = self._lead_seconds = 0.0
@@ -140,7 +144,7 @@ class ArrayWorker:
         if self._round is None or self._round.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
         number, stopped_at = self._round.number, time.monotonic()
-        train_seconds, refusal = stopped_at - self._started_at, None
+        train_seconds, refusal, self._nonce = stopped_at - self._started_at, None, None
         if not self._is_superseded():
             names = [spec.name for spec in self.layout.get_specs("parameter")]
             sums = (
@@ -156,7 +160,9 @@ class ArrayWorker:
             self._report(WorkerReport("diverged", number))
             return Outcome(False, refusal)
         announcement = self._thread.run(self._connection.wait_for_head(number))
-        is_included = refusal != "duplicate" and announcement.head.round == number and self._is_sealed(announcement)
+        is_included = self._nonce is not None and announcement.sealed_nonce == self._nonce
+        if self._nonce and announcement.first_known_round > number:
+            refusal = "unknown"
         self._catch_up(announcement.head, is_included)
         self.milestones |= {"committed": self._connection.opened_at, "verified": time.monotonic()}
         waited_seconds = time.monotonic() - stopped_at if is_included else None
@@ -179,9 +185,6 @@ class ArrayWorker:
         announcement = self._connection.announcement
         assert announcement is not None
         return announcement.head.round > self.verified_commit.round or announcement.failure is not None
-
-    def _is_sealed(self, announcement: Announcement) -> bool:
-        return bool(int.from_bytes(announcement.head_workers, "little") >> self.index & 1)
 
     def _join(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
         reply = self._thread.run(self._connection.join())
@@ -247,11 +250,12 @@ class ArrayWorker:
         """Offers the update until the round is committed. Returns the reason if it stands refused."""
         connection, train_seconds = self._connection, stopped_at - self._started_at
         compute_seconds = train_seconds * self.config.run.local_steps / max(step_count, 1)
+        self._nonce = secrets.token_hex(8)
         header = ContributionHeader(
             run_id=self._slicing.manifest.run_id,
             round=current.number,
             parent_hash=current.parent_hash,
-            nonce=secrets.token_hex(8),
+            nonce=self._nonce,
             steps=step_count,
             train_seconds=train_seconds,
             projected_seconds=min(
