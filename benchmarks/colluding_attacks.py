@@ -8,16 +8,27 @@ import torch
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Shard
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.weights import compute_weights
+from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS, compute_weights
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 
-SHIFT_ATTACKS = ("shift-shrink", "shift-prune", "shift-constant", "shift-small-tensor", "alie", "ipm")
+SHIFT_ATTACKS = (
+    "shift-shrink",
+    "shift-prune",
+    "shift-constant",
+    "shift-rotating",
+    "shift-evasive",
+    "shift-canceling",
+    "shift-small-tensor",
+    "alie",
+    "ipm",
+)
 """Send the honest mean plus `strength` x the honest spread, in a direction given by `_get_direction`."""
 OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor")
 ALL_ATTACKS = (*OTHER_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
 
 _SEARCH_STRENGTHS = np.r_[0, np.geomspace(0.01, 2, 63)]
 _TRIGGER_SIZE, _TRIGGER_VALUE = 3, 3.0
+_ROTATION_ROUND_COUNT = 30
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -66,7 +77,9 @@ def _get_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
         return -honest.std(axis=0)
     if name == "ipm":
         return -honest.mean(axis=0)
-    generator = torch.Generator().manual_seed(0)
+    generator = torch.Generator().manual_seed(
+        simulation.round_number // _ROTATION_ROUND_COUNT if name == "shift-rotating" else 0
+    )
     parameters = [torch.randn(parameter.shape, generator=generator) for parameter in network.module.parameters()]
     if name == "shift-small-tensor":  # the output layer's bias
         return network.flatten([*map(torch.zeros_like, parameters[:-1]), parameters[-1]])
@@ -90,6 +103,7 @@ class ColludingAttack(Attack):
         self._honest_workers = np.setdiff1d(np.arange(worker_count), self.attackers)
         self.strengths: list[float] = []
         """Of each shift sent so far."""
+        self._history = self._displacements = 0.0
 
     def corrupt_shard(self, simulation: Simulation, worker: int) -> Shard:
         name, shards, class_count = (
@@ -136,13 +150,27 @@ class ColludingAttack(Attack):
                 uploads.updates[worker] = local - start
 
     def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
-        mean, direction = honest.mean(axis=0), _get_direction(self._options.attack, simulation, honest)
-        direction *= np.median(np.linalg.norm(honest - mean, axis=1)) / np.linalg.norm(direction)
-        if not self._options.is_camouflaged:
-            uploads.updates[self.attackers] = mean
-        strength = self._options.strength or self._search_strength(simulation, uploads, direction)
-        uploads.updates[self.attackers] += np.float32(strength) * direction
+        name, mean = self._options.attack, honest.mean(axis=0)
+        radius = np.median(np.linalg.norm(honest - mean, axis=1))
+        direction = _get_direction(name, simulation, honest)
+        direction /= np.linalg.norm(direction)
+        offset = np.zeros_like(direction)
+        if name == "shift-evasive" and self.strengths:
+            basis = np.linalg.qr(self._displacements.T).Q
+            direction -= basis @ (direction @ basis)
+            offset = -basis @ (HISTORY_DECAYS[0] * self._history @ basis)
+        base = uploads.updates[self.attackers] if self._options.is_camouflaged else mean
+        uploads.updates[self.attackers] = base + radius * offset
+        if name == "shift-canceling" and len(self.strengths) % 4 == 3:
+            strength = -sum(self.strengths[-3:])
+        else:
+            strength = self._options.strength or self._search_strength(simulation, uploads, radius * direction)
+        uploads.updates[self.attackers] += np.float32(strength) * radius * direction
         self.strengths.append(strength)
+        # The attackers' own copy of the filter's state, which needs no secret.
+        aggregate = uploads.updates[uploads.is_sealed].mean(axis=0)
+        self._history = HISTORY_DECAYS[0] * self._history + offset + strength * direction
+        self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
 
     def _search_strength(self, simulation: Simulation, uploads: Uploads, direction: Floats) -> float:
         """Bisects _SEARCH_STRENGTHS for the last one at which the attackers keep `min_trust`."""

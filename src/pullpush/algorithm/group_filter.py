@@ -1,28 +1,33 @@
-"""Finds groups of workers that deviate from the others in a common direction, and lowers their trust.
+"""Lowers the trust of groups of workers that deviate from the others in a common direction.
 
-A group's bias is the norm of its members' mean deviation. A group of f workers shifts the aggregate by f / n times its
-bias, whatever the members do individually, so this is the quantity to bound. Honest groups have a bias too, such as
-the holders of one class, so the limit is a multiple of the median group's bias. See journal/filter.md.
+A group's bias is its members' mean deviation. A group of f workers shifts the aggregate by f / n times its bias,
+whatever the members do individually, so this is the quantity to bound. Honest groups, such as the holders of one class,
+have a bias too, so the limits come from the median group. journal/filter.md has the evidence for each constant.
 """
 
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.sketch import SKETCH_SIZE
 
-BIAS_THRESHOLD = 1.2
-"""The largest bias that is left alone, as a multiple of the median group's."""
+BIAS_MARGIN = 0.2
+"""A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
+PROJECTION_LIMIT = 3.5
+"""Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
+_DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
 _PENALTY_EXPONENT = 4
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
 _MAX_PASS_COUNT = 6
-KAPPA = 0.0
+_MIN_TRUST = 1e-6
 
 
-def _find_groups(gram: Floats, scales: Floats, shares: Floats, group_size: int) -> tuple[Floats, Floats]:
-    """Runs a truncated power iteration from each seed row, on the rows `scales[i] * (row[i] - shares @ rows)`.
+def _find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, Floats]:
+    """Runs a truncated power iteration from each seed, on the rows centered and multiplied by `scales`.
 
-    Returns `members[group, worker]`, 0 or 1, and every worker's projection on each group's direction.
+    Returns `members[group, worker]`, 0 or 1, and every worker's projection on the direction of each group's bias.
     """
+    shares = scales / scales.sum()
     center = gram @ shares
     squared_norms = scales**2 * (gram.diagonal() - 2 * center + shares @ center)
     seeds = np.argsort(-squared_norms, kind="stable")[:: -(-len(gram) // _SEED_COUNT)]
@@ -35,29 +40,40 @@ def _find_groups(gram: Floats, scales: Floats, shares: Floats, group_size: int) 
         if iteration < _POWER_ITERATION_COUNT:
             members[:] = 0
             np.put_along_axis(members, np.argpartition(products, -group_size)[:, -group_size:], 1, axis=1)
-    norms = np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-12))
-    return members, products / norms
+    return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
-def filter_groups(rows: Floats, trust: Doubles, group_size: int) -> Doubles:
-    """Returns `trust`, lowered for the members of every group of `group_size` rows whose bias exceeds the limit."""
-    rows = rows / (np.abs(rows).max() or np.float32(1))
+def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles, group_size: int) -> Doubles:
+    """Returns `trust`, lowered for the members of every group of `group_size` rows whose bias exceeds a limit.
+
+    `rows` are sums of deviations, in units of the median deviation. `displacement_projections[row, k]` is a row's
+    component along displacement k of the model, which has a much lower limit: the other workers resist an honest bias,
+    so the model hardly moves along it, while a bias does harm only if the model follows it or is held back by it.
+    """
     gram = rows @ rows.T
+    gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
     for _ in range(_MAX_PASS_COUNT):
-        scales = trust.astype(np.float32)
-        members, projections = _find_groups(gram, scales, scales / scales.sum(), group_size)
+        if len(trust) - trust.sum() > 2 * group_size:
+            break
+        members, projections = _find_groups(gram, trust.astype(np.float32), group_size)
         member_projections = members * projections
         biases = member_projections.sum(axis=1) / group_size
-        # At least one of the group_size + 1 largest projections is honest, so attackers cannot raise this cap.
+
+        # One of the group_size + 1 largest projections is honest, so this cap keeps attackers from raising the limits.
         cap = np.sort(projections.max(axis=0))[-group_size - 1]
-        discount = KAPPA * np.sqrt(((1 - members) * projections**2).sum(1) / (len(rows) - group_size))
-        typical_bias = np.median(np.minimum(member_projections, cap).sum(axis=1) / group_size - discount)
-        limit = max(BIAS_THRESHOLD * typical_bias, 1e-4)
-        scores = biases - discount
-        if scores.max() <= limit:
+        capped_biases = np.minimum(member_projections, cap).sum(axis=1) / group_size
+        low_bias, median_bias = np.maximum(np.quantile(capped_biases, [0.16, 0.5]), 0.01)
+        ratios = biases / (median_bias + max(BIAS_MARGIN * median_bias, 2 * (median_bias - low_bias)))
+        centered = displacement_projections - trust @ displacement_projections / trust.sum()
+        components = np.abs((members * trust) @ centered) / group_size
+        typical_components = np.maximum(np.median(components, axis=0), median_bias / np.sqrt(SKETCH_SIZE))
+        ratios = np.maximum(ratios, (components / (PROJECTION_LIMIT * typical_components)).max(axis=1, initial=0))
+        if ratios.max() <= 1:
             break
-        flagged = scores > max(limit, 0.7 * scores.max())
-        penalties = 1 - (limit / scores[flagged, None]) ** _PENALTY_EXPONENT
-        involvement = np.clip(member_projections[flagged] / biases[flagged, None], 0, 1) ** 2
-        trust = np.maximum(trust * (1 - (penalties * involvement).max(axis=0)), 1e-6)
+
+        # The largest biases go first: they shift the center, and with it every other group's bias.
+        is_flagged = ratios > max(1, 0.7 * ratios.max())
+        penalties = 1 - ratios[is_flagged, None] ** -_PENALTY_EXPONENT
+        involvement = np.clip(member_projections[is_flagged] / np.maximum(biases[is_flagged, None], 1e-6), 0, 1) ** 2
+        trust = np.maximum(trust * (1 - (penalties * involvement).max(axis=0)), _MIN_TRUST)
     return trust

@@ -1,4 +1,4 @@
-"""Turns the norms and sketches of one round's contributions into weights."""
+"""Turns the norms and sketches of one round's contributions into weights. docs/robustness.md describes the rule."""
 
 from dataclasses import dataclass
 
@@ -14,8 +14,15 @@ MEDIAN_CLIP_FACTOR = 4.0
 TENSOR_CLIP_FACTOR = 2.0
 TENSOR_CLIP_SLACK = 0.05
 HISTORY_DECAYS = (0.98, 0.8)
+DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
+TRUST_RECOVERY = 0.02
+"""Per round. If trust came back at once, a worker could cancel its history in the rounds in which it has no weight."""
+TRUST_SLACK = 1.2
+"""Later rounds start from this multiple of a round's trust, so small penalties do not carry over."""
 MIN_TRUST = 0.02
-GAMMA = 1.0
+"""Below this, a contribution gets no weight at all."""
+
+_DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(HISTORY_DECAYS)
 
 
 @dataclass(frozen=True)
@@ -33,14 +40,18 @@ class Weighing:
 
 
 def create_history(worker_count: int) -> Floats:
-    """Returns the filter's state before round 1: each worker's decayed sums of deviations, one per decay."""
-    return np.zeros((worker_count, len(HISTORY_DECAYS), SKETCH_SIZE), np.float32)
+    """Returns the filter's state before round 1. A row is one sketch per value of HISTORY_DECAYS, then one number.
+
+    The leading rows hold the model's displacements: sums of the aggregates, one per value of DISPLACEMENT_DECAYS.
+    A row per worker follows, with the decayed sums of its deviations and the trust that it has yet to recover.
+    """
+    return np.zeros((_DISPLACEMENT_ROW_COUNT + worker_count, len(HISTORY_DECAYS) * SKETCH_SIZE + 1), np.float32)
 
 
 def extend_history(history: Floats, worker_count: int) -> Floats:
     """Returns `history` with an empty row for each worker that was added to the fleet."""
-    missing_count = worker_count - len(history)
-    return np.pad(history, ((0, missing_count), (0, 0), (0, 0))) if missing_count > 0 else history
+    missing_count = _DISPLACEMENT_ROW_COUNT + worker_count - len(history)
+    return np.pad(history, ((0, missing_count), (0, 0))) if missing_count > 0 else history
 
 
 def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
@@ -50,28 +61,52 @@ def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
 def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, Doubles]:
     """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
     norms, tensor_norms = np.sqrt(squared_norms.sum(axis=1)), np.sqrt(squared_norms)
-    # The largest norm that an honest worker is certain to reach or exceed.
+    # The index of the largest norm that some honest worker is certain to reach.
     rank = -1 - min(max(byzantine_count, 1), (len(norms) - 1) // 2)
     limit = min(CLIP_FACTOR * np.sort(norms)[rank], MEDIAN_CLIP_FACTOR * np.median(norms))
     tensor_limits = TENSOR_CLIP_FACTOR * np.sort(tensor_norms, axis=0)[rank]
-    # The sketch cannot follow a factor on one tensor, so all but a slack of a tensor's excess scales the whole update.
+    # A sketch cannot follow a factor on one tensor, so a tensor's excess beyond the slack scales the whole update.
     factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
     factors = np.minimum(factors, _get_clip_factors(norms, limit))
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _filter(sketches: Doubles, histories: Floats, group_size: int) -> tuple[Doubles, Floats]:
-    """Returns each contribution's trust, and its `histories` advanced by one round."""
-    centered = sketches - sketches.mean(axis=0)
-    radius = np.median(np.linalg.norm(centered, axis=1)) or 1.0
-    deviations = (centered / radius).astype(np.float32)
-    gains = np.array([radius ** (1 - GAMMA)] + [1] * (len(HISTORY_DECAYS) - 1), np.float32)[:, None]
-    histories = histories * np.array(HISTORY_DECAYS, np.float32)[:, None] + gains * deviations[:, None]
-    trust = np.ones(len(sketches))
-    for rows in (*histories.swapaxes(0, 1), deviations):
-        trust = filter_groups(rows, trust, group_size)
-    histories -= gains * ((trust / trust.sum()).astype(np.float32) @ deviations)
-    return trust, histories
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
+    """Returns each sketch minus its expected value, in units of the median distance between the two.
+
+    A worker with fewer steps than the median may cover any part of the mean update between its share of the steps and
+    all of it. A false claim of fewer steps thus permits only a shorter update.
+    """
+    fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1)
+    is_complete = fractions == fractions.max()
+    mean = is_complete @ sketches / is_complete.sum()
+    coverage = np.clip(sketches @ mean / (mean @ mean or 1.0), fractions, 1)
+    deviations = sketches - np.outer(coverage - coverage.mean(), mean)
+    deviations -= deviations.mean(axis=0)
+    radius = np.median(np.sqrt(np.einsum("ij,ij->i", deviations, deviations)))
+    return (deviations / max(radius, 1e-4 * np.abs(sketches).max(), 1e-100)).astype(np.float32)
+
+
+def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, rows: Floats, group_size: int) -> Doubles:
+    """Returns each contribution's trust, and advances its history `rows` by one round in place."""
+    directions = displacements / (np.linalg.norm(displacements.astype(np.float64), axis=1, keepdims=True) + 1e-100)
+    # The model also follows an honest worker whose shard gives it a large weight.
+    discounts = np.sqrt(np.maximum(shard_sizes / shard_sizes.mean(), 1))[:, None]
+    sums, trust = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1), np.ones(len(rows))
+    for total, decay in zip(sums, HISTORY_DECAYS, strict=True):
+        total *= decay
+        total += deviations
+        projections = total @ directions.T.astype(np.float32) / discounts.astype(np.float32)
+        trust = filter_groups(total, projections, trust, group_size)
+    trust = filter_groups(deviations, deviations[:, :0], trust, group_size)
+
+    ceiling = np.minimum(1 - rows[:, -1] + TRUST_RECOVERY, 1)
+    rows[:, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
+    trust = np.minimum(trust, ceiling)
+    center = (trust / trust.sum()).astype(np.float32) @ deviations
+    for total in sums:
+        total -= center
+    return trust
 
 
 def compute_weights(
@@ -92,17 +127,26 @@ def compute_weights(
     At most `max_filtered_count` contributions get zero weight.
     """
     trust, factors, tensor_factors = np.ones(len(workers)), np.ones(len(workers)), np.ones_like(squared_norms)
+    history = history.copy()
+    displacements = history[:_DISPLACEMENT_ROW_COUNT, :-1].reshape(-1, SKETCH_SIZE)
     if settings.rule == "spectral":
-        byzantine_count = settings.get_byzantine_count(len(history))
+        byzantine_count = settings.get_byzantine_count(len(history) - _DISPLACEMENT_ROW_COUNT)
+        minority_count = (len(workers) - 1) // 2
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches = sketches * factors[:, None]
-        if group_size := min(byzantine_count, (len(workers) - 1) // 2):
-            history = history.copy()
-            trust, history[workers] = _filter(sketches, history[workers], group_size)
-        lowest = np.argsort(trust * factors, kind="stable")[: min(max(max_filtered_count, 0), (len(workers) - 1) // 2)]
+        if group_size := min(byzantine_count, minority_count):
+            rows = history[_DISPLACEMENT_ROW_COUNT + workers]
+            trust = _filter(_compute_deviations(sketches, step_fractions), shard_sizes, displacements, rows, group_size)
+            history[_DISPLACEMENT_ROW_COUNT + workers] = rows
+        lowest = np.argsort(trust * factors, kind="stable")[: np.clip(max_filtered_count, 0, minority_count)]
         trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
+
     shares = trust * shard_sizes / (trust @ shard_sizes)
-    spread = float(np.median(np.linalg.norm(sketches - shares @ sketches, axis=1)))
+    aggregate = shares @ sketches
+    displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * displacements + aggregate
+    history[:_DISPLACEMENT_ROW_COUNT, :-1] = displacements.reshape(_DISPLACEMENT_ROW_COUNT, -1)
+    spread = float(np.median(np.linalg.norm(sketches - aggregate, axis=1)))
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
-    weights = np.maximum((shares * factors)[:, None] * tensor_factors, 1e-37) * (trust > 0)[:, None]
-    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, 1e-37) * (trust > 0), spread, history)
+    floors = 1e-37 * (trust > 0)
+    weights = np.maximum((shares * factors)[:, None] * tensor_factors, floors[:, None])
+    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, floors), spread, history)
