@@ -6,7 +6,6 @@ Usage: python -m pullpush.cli.etcd_member CLUSTER_FILE MEMBER_NAME
 
 import asyncio
 import contextlib
-import json
 import os
 import secrets
 import shutil
@@ -21,6 +20,7 @@ from pathlib import Path
 from yarl import URL
 
 from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.processes import log_event
 from pullpush.cli.topology import find_etcd, get_replica_client_identity
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
@@ -87,8 +87,7 @@ class EtcdMember:
     def _log(self, message: str) -> None:
         if message != self._last_message:
             self._last_message = message
-            line = {"time": datetime.now(UTC).isoformat(), "server": self.spec.name, "message": message}
-            print(json.dumps(line), file=sys.stderr, flush=True)
+            log_event(message, server=self.spec.name)
 
     def _get_listen_addresses(self) -> list[tuple[str, int]]:
         """Returns the client and the peer address. etcd binds only to IP addresses."""
@@ -107,6 +106,7 @@ class EtcdMember:
             raise UnavailableError(f"{self.directory.parent} has under {MIN_FREE_BYTES >> 20} MiB free for etcd")
 
     def _wait_for_start_flags(self) -> list[str]:
+        delay_seconds = _POLL_SECONDS
         while True:
             if self._reset_path.exists():
                 self._move_directory_aside()
@@ -125,7 +125,8 @@ class EtcdMember:
                 return _get_bootstrap_flags({member.name: _get_peer_url(member) for member in members}, "new")
             except PullPushError as error:
                 self._log(f"waiting with an empty disk: {error}")
-            time.sleep(_POLL_SECONDS)
+            time.sleep(delay_seconds)
+            delay_seconds = min(1.05 * delay_seconds, _HEALTHY_POLL_SECONDS)
 
     async def _check_run_is_new(self) -> None:
         """Raises UnavailableError unless a majority of replicas answer and none of those has a commit."""
@@ -209,7 +210,7 @@ class EtcdMember:
             # The check refuses a learner while any other member is down, though a learner never counts for a quorum.
             "--strict-reconfig-check=false",
             "--logger=zap",
-            "--log-level=warn",
+            "--log-level=error",
             *flags,
         ]
 

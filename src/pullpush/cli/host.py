@@ -1,12 +1,11 @@
 """Runs the servers or the workers that a cluster file assigns to one host."""
 
-import json
-import sys
+import contextlib
+import socket
 from collections.abc import Sequence
-from datetime import UTC, datetime
 
 from pullpush.cli.bundles import list_host_credentials, list_server_credentials, list_worker_credentials
-from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
+from pullpush.cli.processes import ManagedProcess, hold_lock, log_event, stop_processes
 from pullpush.cli.supervisor import Supervisor
 from pullpush.cli.topology import create_server_process, create_worker_processes, get_worker_indices
 from pullpush.config import Config
@@ -38,6 +37,11 @@ def run_servers(config: Config, host: str | None) -> None:
         raise ConfigError(f"{config.path} has no server on {host}")
     for name in set().union(*(list_server_credentials(config, server) for server in servers)):
         get_credentials_path(config, name)
+    with contextlib.suppress(OSError):  # a server reports a name that does not resolve
+        # Debian resolves a machine's own name to 127.0.1.1.
+        is_loopback = (address := socket.gethostbyname(host)).startswith("127.") and address != host
+        if is_loopback and not config.is_single_host and not all(server.listen_host for server in servers):
+            log_event(f'{host} resolves to {address} here, which others cannot reach; set listen_host = "0.0.0.0"')
     _supervise(config, host, "server", [create_server_process(config, server.name, None) for server in servers])
 
 
@@ -57,12 +61,8 @@ def _supervise(config: Config, host: str, command_name: str, processes: Sequence
         try:
             for process in processes:
                 process.start()
-                _log(f"started {process.name}", pid=process.pid)
-            Supervisor(processes, _log, are_servers=command_name == "server").run()
+                log_event(f"started {process.name}", "info", pid=process.pid)
+            Supervisor(processes, log_event, are_servers=command_name == "server").run()
         finally:
+            log_event("stopping", "info")
             stop_processes(processes)
-
-
-def _log(message: str, **fields: object) -> None:
-    line = {"time": datetime.now(UTC).isoformat(), "message": message, **fields}
-    print(json.dumps(line), file=sys.stderr, flush=True)

@@ -9,6 +9,8 @@ from pullpush.cli import host_commands, inspect_commands, run_commands
 from pullpush.cli.exit_codes import get_exit_code
 from pullpush.errors import PullPushError
 
+_EXIT_TIMEOUT_SECONDS = 8
+
 app = typer.Typer(
     help="Local SGD with pull-push consensus, robust aggregation and replicated, ordered commits.",
     no_args_is_help=True,
@@ -34,9 +36,15 @@ for name in ("status", "log", "export", "verify", "report", "metrics", "archive"
     app.command(rich_help_panel="Inspect and operate")(getattr(inspect_commands, name))
 
 
+def _exit_on_signal(number: int, _: object) -> None:
+    # If unwinding stalls, the alarm ends this process, and with it its children. journal/launcher-processes.md.
+    signal.alarm(_EXIT_TIMEOUT_SECONDS)
+    sys.exit(128 + number)
+
+
 def main() -> None:
     """Runs a command. An expected failure prints its cause, with no traceback."""
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    signal.signal(signal.SIGTERM, _exit_on_signal)
     try:
         app()
     except (PullPushError, OSError) as error:

@@ -3,9 +3,11 @@
 import contextlib
 import fcntl
 import functools
+import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -13,6 +15,7 @@ from pathlib import Path
 from pullpush.errors import ConfigError
 
 STOP_TIMEOUT_SECONDS = 3.0
+_KILL_TIMEOUT_SECONDS = 3.0
 
 # Leads a child's process group. Its `read` returns once this process has exited, even by SIGKILL.
 _GUARD_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
@@ -103,7 +106,8 @@ class ManagedProcess:
     def kill(self) -> None:
         """Sends SIGKILL to the command and its descendants, and waits for the command."""
         self.send_signal(signal.SIGKILL)
-        self.wait()
+        # Without a timeout, `wait` hangs on Popen's lock if an interrupt landed inside an earlier `poll`.
+        self.wait(_KILL_TIMEOUT_SECONDS)
         guard, self._guard = self._guard, None
         if guard:
             guard.wait()
@@ -126,6 +130,12 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
     for process in processes:
         process.wait(max(0.0, deadline - time.monotonic()))
         process.kill()
+
+
+def log_event(message: str, level: str = "warning", **fields: object) -> None:
+    """Writes a JSON line to standard error, in the servers' format."""
+    line = {"time": round(time.time(), 3), "level": level, **fields, "message": message}
+    sys.stderr.write(json.dumps(line) + "\n")
 
 
 @contextlib.contextmanager
