@@ -21,6 +21,7 @@ ENVIRONMENT = {
     "FLWR_LOG_LEVEL": "ERROR",
     "TORCH_CPP_LOG_LEVEL": "ERROR",
     "PYTHONWARNINGS": "ignore::UserWarning",
+    "RES_OPTIONS": "attempts:0",  # No DNS: TCPStore blocks on a reverse lookup for each connection.
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     # glibc keeps and reuses freed memory; page faults otherwise take most of the Flower server's CPU time.
@@ -33,7 +34,12 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
     add("system", choices=COMPRESSIONS)
-    add("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"], help="HOST,HOST,... ordered by site")
+    add(
+        "--hosts",
+        type=lambda text: text.split(","),
+        default=["127.0.0.1"],
+        help="IPv4 addresses or /etc/hosts names, by site",
+    )
     add("--host", default="127.0.0.1", help="this host's name in --hosts")
     add("--dedicated-first-host", action="store_true", help="run no workers beside the Flower server")
     add("--first-port", type=int, default=7800, help="ports up to this + 1 + the workers per host are used")
