@@ -256,8 +256,7 @@ class Client:
             if current is None or not state.slicing.get_snapshot_round(target) - 1 <= current <= target:
                 current = await self._source.load_newest_snapshot(state, target)
             records = await self._source.read_records(current, target)
-            for record in records[1:]:
-                await self._source.replay_commit(state, record.commit)
+            await self._source.replay_commits(state, [record.commit for record in records[1:]])
             state.check_hash(records[-1].commit)
             self._state_round = target
             return records[-1]
@@ -271,7 +270,7 @@ class Client:
         # All reads come before `state` changes, so that a failed read can be retried.
         indices = state.slicing.list_stored_parts(commit.round)
         parts = await gather_all(self._source.read_snapshot_part(commit, index) for index in indices)
-        await self._source.replay_commit(state, commit)
+        await self._source.replay_commits(state, [commit])
         state.check_hash(commit)
         for index, part in enumerate(parts):
             if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):

@@ -1,8 +1,10 @@
 """Places from which committed rounds are read, and the replay that turns them into a model."""
 
 import asyncio
+import itertools
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections import deque
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -19,6 +21,7 @@ from pullpush.protocol.transport import Transport
 RECORD_BATCH_SIZE = 256
 STATUS_TIMEOUT_SECONDS = 2.0
 READ_IDLE_SECONDS = 10.0
+_READ_AHEAD_BYTES = 64 * 2**20
 
 _Result = TypeVar("_Result")
 
@@ -70,10 +73,22 @@ class Source(ABC):
             range(slicing.get_snapshot_round(round_number), -1, -slicing.manifest.snapshot_interval), load
         )
 
-    async def replay_commit(self, state: ModelState, commit: Commit) -> None:
-        """Advances `state` by one round, without checking the model hash."""
-        payloads = await self.read_aggregate(state.slicing, commit)
-        await asyncio.to_thread(state.apply_aggregate, payloads, commit.outer_rate, commit.outer_momentum)
+    async def iterate_aggregates(self, slicing: Slicing, commits: Sequence[Commit]) -> AsyncIterator[list[Bytes]]:
+        """Yields the aggregate of each commit, reading ahead so that round trips and disk reads overlap."""
+        window = max(min(_READ_AHEAD_BYTES // sum(map(slicing.get_aggregate_size, slicing.indices)), 16), 1)
+        reads = (start_task(self.read_aggregate(slicing, commit)) for commit in commits)
+        pending = deque(itertools.islice(reads, window))
+        while pending:
+            payloads = await pending.popleft()
+            pending.extend(itertools.islice(reads, 1))
+            yield payloads
+
+    async def replay_commits(self, state: ModelState, commits: Sequence[Commit]) -> None:
+        """Advances `state` through consecutive commits, without checking the model hash."""
+        aggregates = self.iterate_aggregates(state.slicing, commits)
+        for commit in commits:
+            payloads = await anext(aggregates)
+            await asyncio.to_thread(state.apply_aggregate, payloads, commit.outer_rate, commit.outer_momentum)
 
     async def copy_round(self, slicing: Slicing, record: Record, store: Store) -> None:
         """Writes a round's files to `store`, the record last."""

@@ -60,7 +60,7 @@ class Chain:
             self._allocate(await self.source.read_record(0))
             snapshot_round = await self.source.load_newest_snapshot(self._state, head.round)
             for record in await self.source.read_records(snapshot_round + 1, head.round):
-                await self.source.replay_commit(self._state, record.commit)
+                await self.source.replay_commits(self._state, [record.commit])
                 if self.slicing.list_stored_parts(record.round):
                     await asyncio.to_thread(self._state.check_hash, record.commit)
                     await asyncio.to_thread(write_snapshot, self.store, self._state, record.commit)
@@ -97,10 +97,14 @@ class Chain:
 
     async def advance(self, target: Record) -> None:
         """Stores the committed record `target`, after every earlier round that is missing."""
+        if self.head is None and target.round > 0:
+            await self._append(await self._peers.read_record(0))
         while self.head_round < target.round - 1:
             last = min(self.head_round + RECORD_BATCH_SIZE, target.round - 1)
-            for record in await self._peers.read_records(self.head_round + 1, last):
-                await self._append(record)
+            records = await self._peers.read_records(self.head_round + 1, last)
+            aggregates = self.source.iterate_aggregates(self.slicing, [record.commit for record in records])
+            for record in records:
+                await self._append(record, await anext(aggregates))
         if self.head_round < target.round:
             await self._append(target)
         elif (self.head if self.head_round == target.round else await self.source.read_record(target.round)) != target:
@@ -143,7 +147,7 @@ class Chain:
         self._candidate_id = attempt, await asyncio.to_thread(derive)
         return self._candidate_id[1]
 
-    async def _append(self, record: Record) -> None:
+    async def _append(self, record: Record, payloads: list[Bytes] | None = None) -> None:
         commit = record.commit
         if self.head is None:
             self._allocate(record)
@@ -152,7 +156,7 @@ class Chain:
         else:
             check_parent(self.head.commit, commit)
             if self._candidate_id != (commit.attempt, commit.model_hash):
-                payloads = await self.source.read_aggregate(self.slicing, commit)
+                payloads = payloads or await self.source.read_aggregate(self.slicing, commit)
                 if (
                     await self._derive(commit.attempt, payloads, commit.outer_rate, commit.outer_momentum)
                     != commit.model_hash
