@@ -1,0 +1,69 @@
+# Benchmarking the peers fairly
+
+A speed claim against Flower, hivemind and gloo is worth only as much as their tuning. `benchmarks/peers` gives each
+its best setting that we could find. Figures here were measured on one heavily loaded machine, over loopback, on 4
+cores, in one run each, unless marked computed. They chose settings; they do not rank the systems on a real network.
+
+## One workload, one check
+
+All systems share the local steps, the stragglers and the report. Each worker sends 1,024 sampled values of its update
+and of the average that it received to the first host, which recomputes the average in float64. The updates have a
+common term: the mean of 256 independent noise vectors is 6% of one, which an 8-bit tolerance could not tell from zero.
+
+The check found two faults that timing alone would have reported as fast rounds:
+
+- **hivemind 1.1.12's 8-bit decoder raises `TypeError` on NumPy 2.4.** Every peer then keeps its own values, logs a
+  warning and reports success; the error was 63-72% of an update. The benchmark replaces the decoder with three
+  equivalent lines, and the error is 2%.
+- **hivemind sometimes loses a slice to a stream reset**, in 2 of 89 rounds with 8 peers. One peer keeps its own values
+  for that slice. That is its design, so such rounds count as committed and are listed as `wrong_averages`. For the
+  other systems, one wrong average fails the run.
+
+## Tuning
+
+| System | Choice | Why |
+|---|---|---|
+| All | Average updates, not models | Compression error is then relative to the update |
+| All | glibc keeps freed memory | An earlier probe: Flower at 16 x 25M went from 24-34 s a round to 4.6-6.0 s. No clear effect on hivemind (1.9-2.1 s with, 1.4-2.6 s without) |
+| Flower | The deprecated gRPC server, not SuperLink | The same probe: 4.6-6.0 s against 38-39 s |
+| Flower | One server thread per client | The default pool of at most 32 makes the other clients wait to start training |
+| Flower | No `round_timeout` | It aborts a late client's stream and discards its steps; `--deadline-seconds` keeps them |
+| hivemind | Matchmaking during the local steps; the group starts once it is full | Hides the 5-15 s matchmaking time |
+| hivemind | 8 bits, for round times | Half of fp16's bytes at the same cost: 1.9-2.1 s against 2.1-2.3 s at 8 x 25M |
+| gloo | A hierarchical variant beside the flat ring | A ring of 256 has 510 dependent steps. If each waits for a round trip of 80 ms, that is 41 s (computed; this machine cannot delay packets). The hierarchy crosses sites in rings of 4 |
+| All | Optional deadline with partial steps | gloo, fp16, 12 x 2M, 1 s of compute, 1.1 s deadline: 88% utilization. Waiting for a 3x straggler allows about 42% (computed) |
+
+The deadline is the uncomfortable row. Any user of all-reduce can stop on a clock, so waiting for stragglers is a
+property of PyTorch's periodic averager, not of all-reduce. A comparison should show both.
+
+Not tried: hivemind's small rotating groups, which do not give one average per round; Flower with float16 arrays, which
+is not an option of its own and would also sum in float16.
+
+## The training baseline
+
+Held-out accuracy on `mixture`, 16 workers, 40 rounds of 500 steps, seed 1, gloo:
+
+| Loss | Outer step | Round 10 | Round 40 |
+|---|---|---|---|
+| Cross-entropy | None (FedAvg) | 59.7% | 76.6% |
+| Adjusted | None | 60.9% | 76.4% |
+| Cross-entropy | Nesterov 0.9, rate 0.7 | 65.6% | 79.6% |
+| Adjusted | Nesterov 0.9, rate 0.7 | 66.4% | 80.0% |
+| Adjusted | Nesterov 0.9, rate 1.3 | 67.7% | 81.3% |
+
+Outer momentum gains 3 points by itself, and the adjusted loss under half a point at this size. Both work with any
+transport, so the last row is the baseline for time to accuracy. Rates above 1.3 were not tried.
+
+hivemind should train with fp16. Its 8-bit scheme clips at three standard deviations, and real updates have heavier
+tails than the delay workload's noise. After 3 rounds of 4 workers, Flower and gloo both reached 45.725%, hivemind with
+fp16 45.5%, and with 8 bits 39.5% and 39.6% (two runs).
+
+## Failures of the harness
+
+- 256 gloo workers took 93 s to finish a first round that lasted 4 s. The first guess was the clients' connection
+  back-off. The stacks showed even the store's own host waiting to connect, and turning off DNS for the process
+  (`RES_OPTIONS`) gave 22 s: TCPStore makes a blocking reverse lookup for each connection.
+- One hivemind run stopped in round 3 and never went on. Forked workers shared the locks that hivemind creates on
+  import, so each now resets them. No run has stopped since, in more than 100 rounds, but the cause is not proven.
+- Flower's server peaked at 5.9 GB with 8 x 25M, and at 18.4 GB with 32 in the earlier probe. A 32 GiB host therefore
+  holds about 48 workers, and 256 would need about 140 GB (computed).
