@@ -39,7 +39,9 @@ class AttackOptions:
     strength: float | None = None
     """For a shift, None searches each round for the largest strength at which the attackers keep `min_trust`. The
     search calls the rule with its secret projection and history, which real workers cannot do."""
-    min_trust: float = 0.9
+    min_trust: float = 0.99
+    search_fraction: float = 0.25
+    """Of the searched strength that is sent. Trust recovers slowly, so staying clear of the limit does more harm."""
     attacker_fraction: float = 0.1
     is_spread_out: bool = False
     """Attackers are evenly spaced over all sites, rather than in the first site."""
@@ -184,7 +186,7 @@ class ColludingAttack(Attack):
             sketches[is_attacker], squared_norms[is_attacker] = _measure(simulation, candidates)
             trust = _compute_trust(simulation, uploads, workers, sketches, squared_norms)
             low, high = (middle, high) if trust[is_attacker].mean() >= self._options.min_trust else (low, middle)
-        return float(_SEARCH_STRENGTHS[low])
+        return self._options.search_fraction * float(_SEARCH_STRENGTHS[low])
 
 
 def _measure(simulation: Simulation, updates: Floats) -> tuple[Doubles, Doubles]:

@@ -12,7 +12,7 @@ from pullpush.algorithm.sketch import SKETCH_SIZE
 
 BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
-PROJECTION_LIMIT = 3.5
+PROJECTION_LIMIT = 4.0
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
 _PENALTY_EXPONENT = 4
@@ -48,7 +48,8 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
 
     `rows` are sums of deviations, in units of the median deviation. `displacement_projections[row, k]` is a row's
     component along displacement k of the model, which has a much lower limit: the other workers resist an honest bias,
-    so the model hardly moves along it, while a bias does harm only if the model follows it or is held back by it.
+    so the model hardly moves along it, while a bias does harm only if the model follows it. Displacement 0 spans
+    the whole run; a bias against it is limited too, since that shrinks the model or holds it back.
     """
     gram = rows @ rows.T
     gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
@@ -65,8 +66,10 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
         low_bias, median_bias = np.maximum(np.quantile(capped_biases, [0.16, 0.5]), 0.01)
         ratios = biases / (median_bias + max(BIAS_MARGIN * median_bias, 2 * (median_bias - low_bias)))
         centered = displacement_projections - trust @ displacement_projections / trust.sum()
-        components = np.abs((members * trust) @ centered) / group_size
-        typical_components = np.maximum(np.median(components, axis=0), median_bias / np.sqrt(SKETCH_SIZE))
+        components = (members * trust) @ centered / group_size
+        typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / np.sqrt(SKETCH_SIZE))
+        # A penalty moves the model against its group, so a limit on negative recent components would escalate itself.
+        components[:, :1] = np.abs(components[:, :1])
         ratios = np.maximum(ratios, (components / (PROJECTION_LIMIT * typical_components)).max(axis=1, initial=0))
         if ratios.max() <= 1:
             break

@@ -17,7 +17,7 @@ HISTORY_DECAYS = (0.98, 0.8)
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
 TRUST_RECOVERY = 0.02
 """Per round. If trust came back at once, a worker could cancel its history in the rounds in which it has no weight."""
-TRUST_SLACK = 1.2
+TRUST_SLACK = 1.5
 """Later rounds start from this multiple of a round's trust, so small penalties do not carry over."""
 MIN_TRUST = 0.02
 """Below this, a contribution gets no weight at all."""
@@ -84,7 +84,7 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
     deviations = sketches - np.outer(coverage - coverage.mean(), mean)
     deviations -= deviations.mean(axis=0)
     radius = np.median(np.sqrt(np.einsum("ij,ij->i", deviations, deviations)))
-    return (deviations / max(radius, 1e-4 * np.abs(sketches).max(), 1e-100)).astype(np.float32)
+    return np.asarray(deviations / max(radius, 1e-4 * np.abs(sketches).max(), 1e-100), np.float32)
 
 
 def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, rows: Floats, group_size: int) -> Doubles:
@@ -92,7 +92,8 @@ def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, row
     directions = displacements / (np.linalg.norm(displacements.astype(np.float64), axis=1, keepdims=True) + 1e-100)
     # The model also follows an honest worker whose shard gives it a large weight.
     discounts = np.sqrt(np.maximum(shard_sizes / shard_sizes.mean(), 1))[:, None]
-    sums, trust = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1), np.ones(len(rows))
+    sums = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)
+    trust: Doubles = np.ones(len(rows))
     for total, decay in zip(sums, HISTORY_DECAYS, strict=True):
         total *= decay
         total += deviations
