@@ -27,6 +27,9 @@ from tests.faults.round_times import format_distributions, get_added_seconds
 
 FAULTS_PER_SEED = 40
 OVERLAP_PROBABILITY = 0.25
+LONG_FAULT_PROBABILITY = 0.1
+LONG_FAULT_SECONDS = 17
+"""Beyond the timeouts of TCP and of the WebSockets, and more than one snapshot interval."""
 
 
 def plan_faults(seed, pattern):
@@ -54,7 +57,8 @@ def run_seed(directory, seed, pattern, parameter_count):
             for group in plan_faults(seed, pattern):
                 print(f"{time.time():.3f} round {cluster.head_round}: {group}", flush=True)
                 if len(group) == 1:
-                    inject_fault(cluster, generator, group[0])
+                    extra_seconds = LONG_FAULT_SECONDS * (generator.random() < LONG_FAULT_PROBABILITY)
+                    inject_fault(cluster, generator, group[0], extra_seconds)
                 else:
                     inject_overlapping_faults(cluster, generator, group)
             cluster.wait_for_repairs()

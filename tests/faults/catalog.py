@@ -10,6 +10,8 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import psutil
+
 from pullpush.cli.etcd_member import request_reset
 from tests.faults.cluster import SITES
 from tests.faults.instruments import POINTS
@@ -209,6 +211,28 @@ def _reset_etcd(cluster, generator):
     cluster.start(*names)
 
 
+def _orphan_record(cluster, generator):
+    """One paused replica alone holds a record that the log then loses, and the others commit that round anew."""
+    holder, *others = generator.sample(cluster.get_names("replica"), 3)
+    leader = cluster.get_leader()
+    cluster.kill(*set(cluster.get_names("coordinator")) - {leader})
+    cluster.stop_replicas_while_recording(leader, holder)
+    lost = [leader, *others, *generator.sample(cluster.get_names("worker"), generator.randrange(2))]
+    cluster.cut_power(*lost, *cluster.get_names("aggregator") * (len(lost) > 3))
+    for _ in _reset_etcd(cluster, generator):
+        cluster.start(*cluster.get_names("coordinator", "aggregator"), *others)
+    cluster.wait_for_rounds(generator.randint(1, 3))
+    cluster.start(holder, *lost)
+    yield holder
+
+
+def _fail_etcd_writes(cluster, generator):
+    name = generator.choice(cluster.get_names("etcd"))
+    (etcd,) = psutil.Process(cluster.processes[name].pid).children()
+    etcd.rlimit(psutil.RLIMIT_FSIZE, (0, 0))
+    yield name
+
+
 def _damage_file(path, damage, generator):
     content = bytearray(path.read_bytes())
     if damage == "flipped byte":
@@ -284,6 +308,8 @@ for _role, _count in (("replica", 1), ("etcd", 0)):
     _register(f"replace every {_role}", _replace_all_disks, _role, lost_copy_count=_count, can_overlap=False)
 _register("old disk on every etcd", _restore_old_disks, "etcd", 3, can_overlap=False)
 _register("empty disk on every etcd", _reset_etcd, blocks="other", can_overlap=False)
+_register("orphaned record replica", _orphan_record, blocks="other", can_overlap=False)
+_register("full disk etcd", _fail_etcd_writes, can_overlap=False)
 _register("truncated file etcd", _damage_etcd, can_overlap=False)
 for _damage in ("flipped byte", "truncated file", "deleted file"):
     _register(f"{_damage} replica", _damage_replica, _damage, lost_copy_count=1, can_overlap=False)

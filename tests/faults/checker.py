@@ -70,6 +70,7 @@ def check_order(evidence):
     versions = defaultdict(lambda: defaultdict(set))
     for each in itertools.chain(observations, *evidence.copies.values()):
         versions["models"][each.round].add(each.model_hash)
+        versions["attempts"][each.round].add(each.attempt)
         if each.round:
             versions["models"][each.round - 1].add(each.parent_hash)
         if each.contributors is not None:

@@ -129,6 +129,16 @@ class FaultCluster:
         self.wait_until(lambda: not control.point, f"{name} reaches the point {point!r}")
         time.sleep(0.02)
 
+    def stop_replicas_while_recording(self, coordinator, holder):
+        """Returns once the replicas are paused, with the next record on `holder` alone. No standby may be running."""
+        self.stop_at_point(coordinator, "stored")
+        self.wait_for_replicas()
+        controls = {name: self.processes[name].control for name in self.get_names("replica")}
+        for name, control in controls.items():
+            control.point = b"recorded" if name == holder else b"recording"
+        self.start(coordinator)
+        self.wait_until(lambda: not any(control.point for control in controls.values()), "every replica is recording")
+
     def poll(self):
         """Reads the new events, and records each process that ended by itself."""
         for event in self._history.read_new_events():
@@ -172,6 +182,10 @@ class FaultCluster:
 
     def wait_for_contribution(self, name):
         self.wait_for_event(Answered, lambda event: event.actor == name and event.is_included, f"{name} contributes")
+
+    def wait_for_run_end(self):
+        processes = [self.processes[name] for name in self.get_names("worker", "reader")]
+        self.wait_until(lambda: not any(each.is_running for each in processes), "every worker and reader exits")
 
     def get_leader(self):
         return self.wait_for_event(StatusRead, lambda status: status.state != "starting", "a coordinator leads").leader

@@ -15,6 +15,7 @@ class StoredRound(Struct, kw_only=True):
     """A round whose record and aggregate are both intact on one disk."""
 
     round: int
+    attempt: str = ""
     parent_hash: str
     model_hash: str
     trusts: dict[int, float]
@@ -108,6 +109,7 @@ def summarize_disk(directory, worker_count):
         prefix = f"{number:08}.{commit['attempt']}"
         stored = StoredRound(
             round=number,
+            attempt=commit["attempt"],
             parent_hash=commit["parent_hash"],
             model_hash=commit["model_hash"],
             trusts={entry[0]: entry[3] for entry in record.get("sealed", [])},

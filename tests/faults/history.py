@@ -23,6 +23,7 @@ class Observed(Event):
     """`model` is a read of any round, for which `model_hash` is computed from the returned bytes."""
     round: int
     model_hash: str
+    attempt: str = ""
     parent_hash: str | None = None
     contributors: tuple[int, ...] | None = None
     requested_at: float | None = None

@@ -29,8 +29,8 @@ def _record_fault(cluster, generator, name, *, is_overlapping):
         cluster.recorder.record(fault)
 
 
-def inject_fault(cluster, generator, name):
-    """Holds one fault until three rounds have committed despite it, or until the run has paused, then heals it."""
+def inject_fault(cluster, generator, name, extra_seconds=0.0):
+    """Holds one fault until three rounds commit despite it or the run pauses, and `extra_seconds` more. Heals it."""
     blocks = KINDS[name].blocks
     with _record_fault(cluster, generator, name, is_overlapping=False):
         if blocks is None:
@@ -40,6 +40,7 @@ def inject_fault(cluster, generator, name):
             cluster.wait_for_event(StatusRead, lambda status: status.state == "paused", "the status is `paused`")
         else:
             time.sleep(generator.uniform(0, 4))
+        time.sleep(extra_seconds)
     cluster.wait_for_rounds(2)
     cluster.wait_until_healthy()
 

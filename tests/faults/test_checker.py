@@ -88,6 +88,7 @@ BAD_HISTORIES = {
         "round 3 has 2 models": lambda h: h.change_stored(3, 1, model_hash="other", replayed_hash="other"),
         "round 2 has 2 models": lambda h: h.add(observe("worker-1", "worker", 2, 21, model_hash="other")),
         "round 1 has 2 models": lambda h: h.change_stored(2, parent_hash="other"),
+        "round 2 has 2 attempts": lambda h: h.change_stored(2, 1, attempt="other"),
         "2 contributor lists": lambda h: h.add(observe("reader-0", "head", 3, 31, contributors=(0, 2))),
         "got round 1 after round 2": lambda h: h.add(observe("worker-0", "worker", 1, 21)),
         "gave round 2 after round 0": lambda h: h.add(*(observe("reader-1", "stream", r, 30 + r) for r in (0, 2))),

@@ -40,3 +40,20 @@ def test_promises_hold_under_overlapping_faults(tmp_path):
         names = ["power loss replica at recorded", "kill every coordinator", "pause etcd", "restart aggregator"]
         inject_overlapping_faults(cluster, random.Random(0), names)
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_power_loss_during_the_first_and_the_final_commit(tmp_path):
+    with FaultCluster(tmp_path, rounds=1, is_uniform=True) as cluster:
+        servers = [*cluster.get_names("etcd", "replica", "aggregator"), "coordinator-0"]
+        cluster.start(*cluster.get_names("worker", "reader"))
+        for point in ("stored", "logged", "sealed"):
+            cluster.start(*servers[:-1])
+            cluster.stop_at_point("coordinator-0", point)
+            if point == "sealed":
+                cluster.stop_at_point("coordinator-0", "logged")
+            cluster.cut_power(*servers)
+        cluster.start(*servers)
+        cluster.wait_for_run_end()
+        evidence = cluster.collect_evidence()
+    assert evidence.head_round == 1
+    assert find_violations(evidence) == {}

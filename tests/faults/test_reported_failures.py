@@ -19,11 +19,6 @@ from tests.faults.instruments import POINTS
 from tests.faults.proxy import Proxy
 
 
-def wait_for_run_end(cluster):
-    processes = [cluster.processes[name] for name in cluster.get_names("worker", "reader")]
-    cluster.wait_until(lambda: not any(each.is_running for each in processes), "every worker and reader exits")
-
-
 def test_large_model_commits_with_default_settings(tmp_path):
     """100 MB. Set the variable to 560000000 for a model above 2 GiB, which needs about 70 GB of memory."""
     parameter_count = int(os.environ.get("PULLPUSH_TEST_PARAMETER_COUNT", 25_000_000))
@@ -31,7 +26,7 @@ def test_large_model_commits_with_default_settings(tmp_path):
         tmp_path, workers_per_site=1, parameter_count=parameter_count, is_uniform=True, rounds=1
     ) as cluster:
         cluster.start(*cluster.processes)
-        wait_for_run_end(cluster)
+        cluster.wait_for_run_end()
         evidence = cluster.collect_evidence()
     assert evidence.head_round == 1
     assert find_violations(evidence) == {}
@@ -93,7 +88,7 @@ def run_uniform_rounds(directory, points):
             cluster.stop_at_point("coordinator-0", point)
             cluster.cut_power(*servers)
             cluster.start(*servers)
-        wait_for_run_end(cluster)
+        cluster.wait_for_run_end()
         evidence = cluster.collect_evidence()
     assert find_violations(evidence) == {}
     return [stored.replayed_hash for stored in evidence.stored.values()]

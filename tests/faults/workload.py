@@ -26,6 +26,7 @@ def _observe(config, source, commit, **fields):
         source=source,
         round=commit.round,
         model_hash=commit.model_hash,
+        attempt=commit.attempt,
         parent_hash=commit.parent_hash,
         copy_count=count_copies(config, commit) if _has_local_replicas(config) else None,
         **fields,

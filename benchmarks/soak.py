@@ -1,0 +1,87 @@
+"""Memory and descriptors of every server over a long run with churn: `python -m benchmarks.soak`.
+
+Workers are killed in each phase of a round, a third of them upload through a proxy that cuts connections, and
+connections to every server are left open without a handshake. The servers are the product's own entry points.
+"""
+
+import contextlib
+import os
+import random
+import shutil
+import socket
+import statistics
+from collections import defaultdict, deque
+from pathlib import Path
+
+import psutil
+import typer
+
+from pullpush.cli.topology import create_server_process
+from tests.faults.checker import find_violations
+from tests.faults.cluster import FaultCluster
+from tests.faults.instruments import POINTS
+from tests.faults.proxy import Proxy
+
+MAX_GROWTH = 0.1
+SILENT_CONNECTIONS_PER_SERVER = 3
+
+
+def measure_process(process):
+    """Returns MiB of resident memory that no file backs, and the descriptor count. For etcd, those of the child."""
+    measured = (psutil.Process(process.pid).children() or [psutil.Process(process.pid)])[0]
+    memory = measured.memory_info()
+    return (memory.rss - memory.shared) / 2**20, measured.num_fds()
+
+
+def run_with_churn(cluster, round_count):
+    """Returns (round, MiB, descriptors) samples by server."""
+    generator, samples = random.Random(0), defaultdict(list)
+    servers = cluster.config.servers
+    connections = deque()
+    while cluster.head_round < round_count:
+        worker = generator.choice(cluster.get_names("worker"))
+        cluster.stop_at_point(worker, generator.choice(list(POINTS["worker"])))
+        cluster.wait_for_rounds(generator.randrange(2))
+        cluster.kill(worker)
+        cluster.start(worker)
+        connections += (socket.create_connection((server.host, server.port)) for server in servers.values())
+        while len(connections) > SILENT_CONNECTIONS_PER_SERVER * len(servers):
+            connections.popleft().close()
+        cluster.wait_for_rounds(2)
+        for name in servers:
+            samples[name].append((cluster.head_round, *measure_process(cluster.processes[name])))
+    for connection in connections:
+        connection.close()
+    return samples
+
+
+def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_directory: Path = Path("runs/soak")):
+    """Compares the medians of the second tenth of the rounds with those of the last tenth. Exits 1 on growth."""
+    os.environ["OMP_NUM_THREADS"] = "1"
+    os.environ["PATH"] += os.pathsep + str(Path(__file__).parent.parent / ".tools/etcd/usr/bin")
+    shutil.rmtree(output_directory, ignore_errors=True)
+    with FaultCluster(output_directory.absolute(), parameter_count=parameter_count) as cluster:
+        for name in cluster.config.servers:
+            log_path = cluster.config.resolve_path("logs", f"{name}.log")
+            cluster.processes[name] = create_server_process(cluster.config, name, log_path)
+        with contextlib.closing(Proxy(cluster.config, cluster.get_names("aggregator"), cut_probability=0.005)) as proxy:
+            for name in cluster.get_names("worker")[::3]:
+                cluster.processes[name].launch.cluster_file = proxy.cluster_file
+            cluster.start_all()
+            samples = run_with_churn(cluster, round_count)
+            violations = find_violations(cluster.collect_evidence())
+    shutil.rmtree(output_directory / "data")
+    print("| Server | Warm MiB | Final MiB | Warm descriptors | Final descriptors |\n|---|--:|--:|--:|--:|")
+    grown = []
+    for name, rows in samples.items():
+        windows = [[row for row in rows if first <= row[0] / round_count < first + 0.1] for first in (0.1, 0.9)]
+        pairs = [[statistics.median(row[column] for row in window) for window in windows] for column in (1, 2)]
+        print(f"| {name} |", " | ".join(f"{value:.0f}" for pair in pairs for value in pair), "|")
+        grown += [name] * any(final > (1 + MAX_GROWTH) * warm for warm, final in pairs)
+    print(f"{len(rows)} workers killed, {proxy.cut_count} connections cut; violations: {violations or 'none'}")
+    print(f"grew by more than {MAX_GROWTH:.0%}: {', '.join(grown) or 'none'}")
+    raise typer.Exit(bool(grown or violations))
+
+
+if __name__ == "__main__":
+    typer.run(main)
