@@ -7,6 +7,7 @@ Activations are [channel, position, sample], so every loop vectorizes over the s
 import numpy as np
 
 from benchmarks.simulation.matmul import add_and_clamp, compile_function, copy_row, multiply, sum_row, transpose
+from pullpush.worker.torch_batch_norm import CLIP_FACTOR, NORM_AVERAGING_RATE
 
 LAYER = np.dtype(
     [
@@ -145,6 +146,19 @@ def _differentiate_loss(workspace, labels, samples, logit_offsets):
 
 
 @compile_function
+def _get_clip_factor(gradient, mean_norm, is_frozen):
+    """Clips as the worker's BatchNormFreezer does, and advances the running mean `mean_norm[0]`."""
+    total = _ZERO
+    for j in range(len(gradient)):
+        total += gradient[j] * gradient[j]
+    norm = np.sqrt(total) + np.float32(1e-30)
+    mean = mean_norm[0] if mean_norm[0] else norm
+    clipped = min(norm, CLIP_FACTOR * mean) if is_frozen else norm
+    mean_norm[0] = mean + NORM_AVERAGING_RATE * (clipped - mean)
+    return np.float32(clipped / norm)
+
+
+@compile_function
 def _step_sgd(parameters, gradient, share, correction, rate, decay, velocities):
     for j in range(len(parameters)):
         velocity = np.float32(0.9) * velocities[j] + share * gradient[j] + decay * parameters[j]
@@ -169,11 +183,11 @@ def _step_adamw(parameters, gradient, share, correction, rate, decay, moments, s
 def train(network, inputs, labels, samples, logit_offsets, parameters, statistics, is_frozen, correction, optimizer):
     """Takes one step for each `samples[step, batch, :]`, on the mean gradient of that step's batches.
 
-    `optimizer` is (learning rate, weight decay, earlier steps, moments): one row of moments means SGD with momentum
-    0.9, and two rows mean AdamW. Each step also adds the learning rate times `correction`.
+    `optimizer` is (learning rate, weight decay, earlier steps, mean norm, moments): one row of moments means SGD with
+    momentum 0.9, and two rows mean AdamW. Each step also adds the learning rate times `correction`.
     """
     layers, patches, workspaces, gradients = network
-    rate, decay, earlier_step_count, moments = optimizer
+    rate, decay, earlier_step_count, mean_norm, moments = optimizer
     step_count, batch_count, batch_size = samples.shape
     gradient, share, input_size = gradients[0], np.float32(1 / batch_count), inputs.shape[1]
     for step in range(step_count):
@@ -186,6 +200,8 @@ def train(network, inputs, labels, samples, logit_offsets, parameters, statistic
             _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], is_frozen, batch_size)
             if batch:
                 copy_row(gradient, gradients[1], len(gradient), True)
+        if len(statistics):
+            share = _get_clip_factor(gradient, mean_norm, is_frozen) / np.float32(batch_count)
         if len(moments) == 1:
             _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
         else:

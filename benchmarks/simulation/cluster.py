@@ -82,9 +82,14 @@ class Simulation:
         ]
 
     def run(self) -> dict:
-        """Runs the remaining rounds. Returns the final scores, and the accuracy at every tenth under "curve"."""
-        curve = []
+        """Runs the remaining rounds. Returns the final scores, and three lists with a value per tenth of the run.
+
+        "curve" is the accuracy, "spreads" the spread of the updates, and "offsets" the median distance of a worker's
+        start from the committed model.
+        """
+        curve, spreads, offsets = [], [], []
         while self.round_number < self.scenario.round_count:
+            previous_model = self.model.copy()
             try:
                 with np.errstate(all="ignore"):
                     self.run_round()
@@ -92,7 +97,11 @@ class Simulation:
                 return {"accuracy": 0.0, "diverged_round": self.round_number + 1}
             if self.round_number * 10 % self.scenario.round_count < 10:
                 curve.append(self.evaluate())
-        return curve[-1] | {"curve": [round(scores["accuracy"], 2) for scores in curve]}
+                spreads.append(round(self.spread, 4))
+                distances = [np.linalg.norm(state.start - previous_model) for state in self.states]
+                offsets.append(round(float(np.median(distances)), 4))
+        accuracies = [round(scores["accuracy"], 2) for scores in curve]
+        return curve[-1] | {"curve": accuracies, "spreads": spreads, "offsets": offsets}
 
     def evaluate(self) -> dict[str, float]:
         """Returns the committed model's scores."""
@@ -133,9 +142,11 @@ class Simulation:
     def _train_worker(self, worker: int, step_count: int, statistics: Floats) -> Bytes:
         scenario, state, shard = self.scenario, self.states[worker], self._shards[worker]
         rate = get_learning_rate(scenario, self.problem, self.round_number + 1)
-        state.begin_round(self.model, self.spread, self.round_number / scenario.round_count)
+        progress = self.round_number / scenario.round_count
+        state.begin_round(self.model, self.spread, progress)
         samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, Task.batch_size))
         options = {"logit_offsets": self._logit_offsets[worker], "correction": state.correction}
+        options["is_frozen"] = self.settings.is_batch_norm_frozen(progress)
         self.network.train(shard, samples, state.local, statistics, self._optimizers[worker], rate, **options)
         rate_sums = np.full(self.network.block_tensors[-1] + 1, rate * step_count, np.float32)
         state.record_work(rate_sums, step_count / scenario.local_steps)

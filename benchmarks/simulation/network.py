@@ -79,7 +79,8 @@ class Network:
         """Advances `parameters`, `statistics` and `optimizer` by a step for each `samples[step, batch, :]`."""
         aligned_parameters, aligned_correction = self._vectors
         aligned_parameters[:], aligned_correction[:] = parameters, correction
-        state = np.float32(learning_rate), np.float32(optimizer.weight_decay), optimizer.step_count, optimizer.moments
+        rates = np.float32(learning_rate), np.float32(optimizer.weight_decay)
+        state = *rates, optimizer.step_count, optimizer.mean_norm, optimizer.moments
         inputs, labels = shard[0].reshape(len(shard[0]), -1), shard[1]
         arguments = logit_offsets, aligned_parameters, statistics, is_frozen, aligned_correction, state
         backprop.train(self._kernel_state, inputs, labels, samples, *arguments)
@@ -91,5 +92,5 @@ class Optimizer:
     """The state of `torch.optim.SGD(momentum=0.9)`, or of `torch.optim.AdamW` if `name` is "adamw"."""
 
     def __init__(self, name: str, weight_decay: float, parameter_count: int) -> None:
-        self.weight_decay, self.step_count = weight_decay, 0
+        self.weight_decay, self.step_count, self.mean_norm = weight_decay, 0, np.zeros(1)
         self.moments = create_aligned_zeros({"sgd": 1, "adamw": 2}[name], parameter_count)

@@ -59,21 +59,30 @@ class ConsensusState:
         self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
         self._block_gains = np.zeros(len(block_tensors), np.float32)
         self._squared_deviation: float | None = None
+        self._spread_sum, self._spread_count = 0.0, 0
 
     def begin_round(self, model: Floats, spread: float, progress: float) -> None:
-        """Makes the pull-push step against the committed `model`. `progress` is the completed part of the schedule."""
+        """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
+
+        The push is relative to the mean spread of the run so far; the latest spread vanishes with the learning rate.
+        """
         if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
             self.start[:] = self.local[:] = model
             self._residual[:] = 0
         else:
-            push = self._settings.push * spread / (math.sqrt(self._squared_deviation) + 1e-30)
+            self._spread_sum += spread
+            self._spread_count += 1
+            distance = math.sqrt(self._squared_deviation)
+            push = self._settings.push * self._spread_sum / self._spread_count / distance if distance else 0.0
             _place_start(model, 1 - self._settings.pull + push, self.local, self.start)
         self._squared_deviation = None
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
         """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
         gains = np.zeros_like(learning_rate_sums)
-        np.divide(self._settings.drift_gain * step_fraction, learning_rate_sums, gains, where=learning_rate_sums > 1e-20)
+        np.divide(
+            self._settings.drift_gain * step_fraction, learning_rate_sums, gains, where=learning_rate_sums > 1e-20
+        )
         self._block_gains = gains[self._block_tensors]
 
     def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:

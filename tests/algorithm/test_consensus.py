@@ -1,0 +1,110 @@
+import numpy as np
+import pytest
+
+from pullpush.algorithm.codec import decode
+from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.kernels import BLOCK_SIZE
+from pullpush.algorithm.settings import AlgorithmSettings
+
+SIZE = 2 * BLOCK_SIZE
+ZEROS = np.zeros(SIZE, np.float32)
+
+
+def create_state(**settings):
+    return ConsensusState(AlgorithmSettings(**settings), np.array([0, 1]))
+
+
+def draw_vector(seed):
+    return np.random.default_rng(seed).standard_normal(SIZE, np.float32)
+
+
+def upload_change(state, change, *, bits=4, model=ZEROS, spread=1.0, rate_sums=(1, 1)):
+    state.begin_round(model, spread, 0.5)
+    state.local += change
+    state.record_work(np.array(rate_sums, np.float32), 1.0)
+    return decode(state.encode_update(), bits, np.empty(SIZE, np.float32))
+
+
+@pytest.mark.parametrize("initial_distance", [1e-3, 1e3])
+def test_offset_settles_where_pull_and_push_balance_after_the_spread_vanishes(initial_distance):
+    state, change = create_state(pull=0.5, push=0.2), draw_vector(0)
+    spreads = [3.0] * 200 + [0.0] * 200
+    for index, spread in enumerate(spreads):
+        upload_change(state, change / np.linalg.norm(change) * initial_distance * (index == 0), spread=spread)
+        state.absorb_aggregate(ZEROS, ZEROS)
+    assert np.linalg.norm(state.start) == pytest.approx(0.2 / 0.5 * np.mean(spreads), rel=0.01)
+
+
+def test_worker_at_the_average_gets_no_offset():
+    state = create_state()
+    upload_change(state, ZEROS)
+    state.absorb_aggregate(ZEROS, ZEROS)
+    state.begin_round(ZEROS, 1e20, 0.5)
+    assert not state.start.any()
+
+
+def test_offset_is_not_part_of_the_update():
+    state = create_state(upload_bits=32)
+    upload_change(state, draw_vector(0), bits=32)
+    state.absorb_aggregate(ZEROS, ZEROS)
+    assert not upload_change(state, ZEROS, bits=32).any()
+    assert state.start.any()
+
+
+def test_refused_work_reaches_no_later_round():
+    state, model = create_state(), draw_vector(1)
+    upload_change(state, draw_vector(0))
+    assert not upload_change(state, ZEROS, model=model).any()
+    np.testing.assert_array_equal(state.start, model)
+    assert not state.correction.any()
+
+
+def test_error_feedback_keeps_the_sum_of_uploads_within_one_quantization_step():
+    state, change, total = create_state(), draw_vector(0), ZEROS.copy()
+    for _ in range(100):
+        total += upload_change(state, change)
+        state.absorb_aggregate(change, ZEROS)
+    assert np.abs(total - 100 * change).max() < np.abs(change).max() / 7
+
+
+def test_tensor_with_zero_learning_rate_gets_no_correction():
+    state = create_state()
+    upload_change(state, ZEROS, rate_sums=(0, 2))
+    state.absorb_aggregate(draw_vector(0), ZEROS)
+    assert not state.correction[:BLOCK_SIZE].any()
+    assert state.correction[BLOCK_SIZE:].all()
+
+
+def test_drift_correction_removes_the_bias_of_long_periods():
+    """Two quadratic losses of unequal curvature: the average of local optima is 0.5, the true optimum 0.9."""
+
+    def train(drift_gain):
+        states = [create_state(drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for _ in range(2)]
+        model = ZEROS.copy()
+        for _ in range(300):
+            for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
+                state.begin_round(model, 0.0, 0.5)
+                for _ in range(20):
+                    state.local += 0.1 * (state.correction - curvature * (state.local - optimum))
+                state.record_work(np.full(2, 2, np.float32), 1.0)
+            update = np.mean([state.local - state.start for state in states], axis=0)
+            for state in states:
+                state.absorb_aggregate(update, model)
+            model += update
+        return model
+
+    np.testing.assert_allclose(train(0.3), 0.9, atol=1e-3)
+    np.testing.assert_allclose(train(0.0), 0.53, atol=0.01)
+
+
+def test_slices_give_the_same_result_as_the_whole_vector():
+    whole, sliced, update, model = create_state(), create_state(), draw_vector(1), draw_vector(2)
+    for state in (whole, sliced):
+        upload_change(state, draw_vector(0), model=model)
+    whole.absorb_aggregate(update, model)
+    sliced.absorb_aggregate(update[:BLOCK_SIZE], model[:BLOCK_SIZE], slice(0, 1))
+    sliced.absorb_aggregate(update[BLOCK_SIZE:], model[BLOCK_SIZE:], slice(1, 2))
+    for state in (whole, sliced):
+        state.begin_round(model, 1.0, 0.5)
+    np.testing.assert_array_equal(whole.start, sliced.start)
+    np.testing.assert_array_equal(whole.correction, sliced.correction)
