@@ -7,8 +7,8 @@ import torch
 
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Shard
-from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS, compute_weights
+from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS, Weighing, compute_weights
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 
 SHIFT_ATTACKS = (
@@ -158,13 +158,14 @@ class ColludingAttack(Attack):
         direction /= np.linalg.norm(direction)
         offset = np.zeros_like(direction)
         if name == "shift-evasive" and self.strengths:
+            # Keeps the attackers' history orthogonal to every displacement that the filter checks.
             basis = np.linalg.qr(self._displacements.T).Q
             direction -= basis @ (direction @ basis)
             offset = -basis @ (HISTORY_DECAYS[0] * self._history @ basis)
         base = uploads.updates[self.attackers] if self._options.is_camouflaged else mean
         uploads.updates[self.attackers] = base + radius * offset
         if name == "shift-canceling" and len(self.strengths) % 4 == 3:
-            strength = -sum(self.strengths[-3:])
+            strength = -sum(self.strengths[-3:])  # meant to be filtered, and still to cancel the history
         else:
             strength = self._options.strength or self._search_strength(simulation, uploads, radius * direction)
         uploads.updates[self.attackers] += np.float32(strength) * radius * direction
@@ -176,29 +177,21 @@ class ColludingAttack(Attack):
 
     def _search_strength(self, simulation: Simulation, uploads: Uploads, direction: Floats) -> float:
         """Bisects _SEARCH_STRENGTHS for the last one at which the attackers keep `min_trust`."""
-        workers = np.flatnonzero(uploads.is_sealed)
-        is_attacker = np.isin(workers, self.attackers)
-        sketches, squared_norms = _measure(simulation, uploads.updates[workers])
+        updates, is_attacker = uploads.updates.copy(), np.isin(np.flatnonzero(uploads.is_sealed), self.attackers)
         low, high = 0, len(_SEARCH_STRENGTHS)
         while high - low > 1:
             middle = (low + high) // 2
-            candidates = uploads.updates[self.attackers] + np.float32(_SEARCH_STRENGTHS[middle]) * direction
-            sketches[is_attacker], squared_norms[is_attacker] = _measure(simulation, candidates)
-            trust = _compute_trust(simulation, uploads, workers, sketches, squared_norms)
-            low, high = (middle, high) if trust[is_attacker].mean() >= self._options.min_trust else (low, middle)
+            updates[self.attackers] = uploads.updates[self.attackers] + _SEARCH_STRENGTHS[middle] * direction
+            trust = weigh_updates(simulation, uploads, updates).trust[is_attacker].mean()
+            low, high = (middle, high) if trust >= self._options.min_trust else (low, middle)
         return self._options.search_fraction * float(_SEARCH_STRENGTHS[low])
 
 
-def _measure(simulation: Simulation, updates: Floats) -> tuple[Doubles, Doubles]:
-    sketches, squared_norms = zip(
-        *(simulation._projection.measure(row.view(np.uint8), 32) for row in updates), strict=True
-    )
-    return np.array(sketches, np.float64), np.array(squared_norms)
-
-
-def _compute_trust(
-    simulation: Simulation, uploads: Uploads, workers: Indices, sketches: Doubles, squared_norms: Doubles
-) -> Doubles:
+def weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) -> Weighing:
+    """Returns what the rule would decide if the sealed workers sent `updates`. Does not advance the simulation."""
+    workers = np.flatnonzero(uploads.is_sealed)
+    measurements = [simulation._projection.measure(updates[worker].view(np.uint8), 32) for worker in workers]
+    sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
     return compute_weights(
         simulation.settings,
         workers=workers,
@@ -207,8 +200,8 @@ def _compute_trust(
         shard_sizes=simulation._shard_sizes[workers],
         step_fractions=uploads.step_fractions[workers],
         history=simulation.history,
-        max_filtered_count=2 * simulation.settings.get_byzantine_count(len(uploads.updates)),
-    ).trust
+        max_filtered_count=2 * simulation.settings.get_byzantine_count(len(updates)),
+    )
 
 
 def _compute_min_max_update(honest: Floats) -> Floats:

@@ -77,6 +77,8 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
         # The largest biases go first: they shift the center, and with it every other group's bias.
         is_flagged = ratios > max(1, 0.7 * ratios.max())
         penalties = 1 - ratios[is_flagged, None] ** -_PENALTY_EXPONENT
-        involvement = np.clip(member_projections[is_flagged] / np.maximum(biases[is_flagged, None], 1e-6), 0, 1) ** 2
+        # A member takes the whole penalty from the geometric mean of the bias and its limit; below, a squared part.
+        full_penalty_levels = np.maximum(biases[is_flagged] / np.sqrt(ratios[is_flagged]), 1e-6)
+        involvement = np.clip(member_projections[is_flagged] / full_penalty_levels[:, None], 0, 1) ** 2
         trust = np.maximum(trust * (1 - (penalties * involvement).max(axis=0)), _MIN_TRUST)
     return trust

@@ -101,7 +101,7 @@ def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, row
         trust = filter_groups(total, projections, trust, group_size)
     trust = filter_groups(deviations, deviations[:, :0], trust, group_size)
 
-    ceiling = np.minimum(1 - rows[:, -1] + TRUST_RECOVERY, 1)
+    ceiling: Doubles = np.minimum(1 - rows[:, -1] + TRUST_RECOVERY, 1)
     rows[:, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
     trust = np.minimum(trust, ceiling)
     center = (trust / trust.sum()).astype(np.float32) @ deviations

@@ -1,0 +1,1 @@
+SUITES: dict[str, dict[str, dict]] = {"custom": {"custom": {}}}

@@ -1,0 +1,176 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.weights import TRUST_RECOVERY, compute_weights, create_history, extend_history
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+class Fleet:
+    """Draws sketches of norm about 1, and carries the history from round to round."""
+
+    def __init__(self, worker_count=100, rule="spectral"):
+        self.worker_count, self.settings = worker_count, AlgorithmSettings(rule=rule)
+        self.history, self.generator = create_history(worker_count), np.random.default_rng(0)
+
+    def draw(self, count=None):
+        return self.generator.standard_normal((count or self.worker_count, SKETCH_SIZE)) / np.sqrt(SKETCH_SIZE)
+
+    def weigh(self, sketches, **overrides):
+        ones = np.ones(len(sketches))
+        arguments = {
+            "workers": np.arange(len(sketches)),
+            "squared_norms": (sketches**2).sum(axis=1, keepdims=True),
+            "shard_sizes": ones,
+            "step_fractions": ones,
+            "max_filtered_count": self.worker_count // 5,
+        }
+        weighing = compute_weights(self.settings, sketches=sketches, history=self.history, **arguments | overrides)
+        self.history = weighing.history
+        return weighing
+
+
+def test_mean_rule_weighs_by_shard_size_alone():
+    fleet, sizes = Fleet(4, "mean"), np.array([1.0, 2, 3, 4])
+    weighing = fleet.weigh(fleet.draw() * [[1], [1], [1], [1e6]], shard_sizes=sizes)
+    np.testing.assert_allclose(weighing.weights[:, 0], sizes / 10)
+
+
+def test_function_is_pure():
+    fleet = Fleet()
+    fleet.weigh(fleet.draw())
+    history, sketches = fleet.history, fleet.draw()
+    sketches[:10] = sketches[0]
+    history.flags.writeable = sketches.flags.writeable = False
+    first = fleet.weigh(sketches)
+    fleet.history = history
+    second = fleet.weigh(sketches)
+    assert first.weights.tobytes() == second.weights.tobytes()
+    assert first.history.tobytes() == second.history.tobytes() != history.tobytes()
+
+
+@pytest.mark.parametrize("worker_count", [16, 64, 256])
+def test_honest_workers_with_class_clusters_keep_their_weight(worker_count):
+    fleet = Fleet(worker_count)
+    biases = fleet.generator.dirichlet(np.full(20, 0.1), worker_count) @ fleet.draw(20)
+    biases -= biases.mean(axis=0)
+    weighings = [fleet.weigh(fleet.draw() + 0.15 * biases) for _ in range(30)]
+    assert np.mean([weighing.trust for weighing in weighings]) > 0.95
+    assert all(weighing.weights.all() for weighing in weighings)
+    assert weighings[-1].spread == pytest.approx(1, abs=0.1)
+
+
+def test_slow_workers_keep_their_weight_when_the_mean_update_dominates():
+    fleet, fractions = Fleet(), np.r_[np.full(10, 1 / 3), np.ones(90)]
+    progress = 5 * fleet.draw(1)
+    for _ in range(20):
+        weighing = fleet.weigh(
+            np.sqrt(fractions)[:, None] * fleet.draw() + fractions[:, None] * progress, step_fractions=fractions
+        )
+    assert weighing.trust[:10].min() > 0.9
+
+
+@pytest.mark.parametrize("claimed_fraction", [0.0, 1.0, 1e9])
+def test_reversed_updates_are_filtered_whatever_step_count_they_claim(claimed_fraction):
+    fleet = Fleet()
+    sketches = fleet.draw() + fleet.draw(1)
+    sketches[:10] *= -1
+    weighing = fleet.weigh(sketches, step_fractions=np.r_[np.full(10, claimed_fraction), np.ones(90)])
+    assert weighing.trust[:10].max() < 0.05 and weighing.trust[10:].mean() > 0.95
+
+
+@pytest.mark.parametrize("max_filtered_count", [0, 3, 20])
+def test_zero_weights_stay_within_max_filtered_count(max_filtered_count):
+    fleet = Fleet()
+    sketches = fleet.draw()
+    sketches[:10] = 1e15 * sketches[0]
+    weighing = fleet.weigh(sketches, max_filtered_count=max_filtered_count)
+    assert np.count_nonzero(~weighing.weights.any(axis=1)) == min(max_filtered_count, 10)
+    assert np.array_equal(weighing.trust == 0, ~weighing.weights.any(axis=1))
+    assert np.linalg.norm(weighing.weights[:, 0] @ sketches - sketches[10:].mean(axis=0)) < 0.02
+
+
+def test_bias_too_small_for_one_round_is_found_in_the_history():
+    fleet = Fleet()
+    shifts = np.outer(np.arange(100) < 10, 0.1 * fleet.draw(1))
+    trusts = [fleet.weigh(fleet.draw() + shifts).trust for _ in range(60)]
+    assert trusts[0][:10].mean() > 0.95
+    assert trusts[-1][:10].mean() < 0.3 and trusts[-1][10:].mean() > 0.95
+
+
+def test_bias_of_honest_size_is_found_if_the_model_follows_it():
+    def get_final_trust(drift):
+        fleet = Fleet()
+        directions = fleet.draw(10)
+        biases = np.repeat(directions - directions.mean(axis=0), 10, axis=0)
+        for _ in range(20):
+            sketches = fleet.draw() + 0.2 * biases + drift * biases[0]
+            trust = fleet.weigh(sketches).trust
+        return trust
+
+    assert get_final_trust(drift=0).mean() > 0.95
+    trust = get_final_trust(drift=0.1)
+    assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.9
+
+
+def test_decoy_groups_do_not_raise_the_limit():
+    fleet = Fleet()
+    decoy, shift = fleet.draw(2)
+    for _ in range(30):
+        sketches = fleet.draw()
+        sketches[:10] = 0.2 * shift + np.outer([1, -1] * 5, decoy)
+        trust = fleet.weigh(sketches).trust
+    assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.9
+
+
+def test_trust_recovers_gradually_and_fully():
+    fleet = Fleet()
+    sketches = fleet.draw()
+    sketches[:10] = sketches[0]
+    assert fleet.weigh(sketches).trust[:10].max() < 0.05
+    trusts = [fleet.weigh(fleet.draw()).trust[:10].mean() for _ in range(70)]
+    assert trusts[9] < 0.1 + 10 * TRUST_RECOVERY and trusts[-1] > 0.95
+
+
+def test_small_tensor_is_clipped_by_itself_and_large_excess_scales_the_update():
+    fleet = Fleet()
+    squared_norms = np.tile([1, 1e-6], (100, 1))
+    squared_norms[0, 1], squared_norms[1] = 1e-4, [0.5, 0.5]
+    weights = fleet.weigh(fleet.draw(), squared_norms=squared_norms).weights
+    np.testing.assert_allclose(weights[:2, 1] * np.sqrt(squared_norms[:2, 1]), 2e-3 * weights[2:].max(), rtol=1e-3)
+    assert weights[0, 0] == pytest.approx(weights[2:].max()) and weights[1, 0] < 0.1 * weights[0, 0]
+
+
+def test_absent_and_added_workers_leave_other_rows_intact():
+    fleet = Fleet(20)
+    fleet.weigh(fleet.draw())
+    before = fleet.history
+    fleet.history = extend_history(before, 23)
+    assert fleet.history.shape == create_history(23).shape
+    fleet.weigh(fleet.draw(22), workers=np.delete(np.arange(23), 19))
+    assert np.array_equal(fleet.history[-4], before[-1]) and fleet.history[-1].any()
+
+
+@settings(max_examples=150, deadline=None, derandomize=True, database=None)
+@given(
+    scales=st.lists(st.sampled_from([0, 1e-20, 1, 1e15]), min_size=1, max_size=24),
+    is_identical=st.booleans(),
+    step_fraction=st.sampled_from([0, 0.5, 1, 1e9]),
+    absent_count=st.sampled_from([0, 30]),
+    max_filtered_count=st.integers(0, 30),
+)
+def test_degenerate_rounds_give_finite_weights(scales, is_identical, step_fraction, absent_count, max_filtered_count):
+    fleet = Fleet(len(scales) + absent_count)
+    for _ in range(3):
+        sketches = np.array(scales)[:, None] * fleet.draw(1 if is_identical else len(scales))
+        fractions = np.where(np.arange(len(scales)) % 3, step_fraction, 1.0)
+        weighing = fleet.weigh(sketches, step_fractions=fractions, max_filtered_count=max_filtered_count)
+        assert all(np.isfinite(values).all() for values in vars(weighing).values())
+        assert weighing.weights.min() >= 0 and 0 < weighing.weights.sum() <= 1 + 1e-5
+        assert np.count_nonzero(~weighing.weights.any(axis=1)) <= max_filtered_count
+        if is_identical and len(set(scales)) == 1:
+            np.testing.assert_allclose(weighing.weights, 1 / len(scales), rtol=1e-5)
