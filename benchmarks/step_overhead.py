@@ -3,7 +3,7 @@
     OMP_NUM_THREADS=1 python -m benchmarks.step_overhead [--model mlp] [--batch-size 32]
 
 Two copies of the model take steps in turn, one plain and one under `Worker`. Because the difference of two noisy times
-is imprecise, the time inside the worker's own code (the optimizer hook and `iterate`) is also measured directly.
+is imprecise, the time inside the worker's own code (the optimizer hooks and `iterate`) is also measured directly.
 """
 
 import argparse
@@ -40,6 +40,11 @@ def measure_seconds(function: Callable[[], object]) -> float:
     return time.perf_counter() - start
 
 
+def add_timers(optimizer: torch.optim.Optimizer, times: list[float]) -> None:
+    for register in (optimizer.register_step_pre_hook, optimizer.register_step_post_hook):
+        register(lambda *_: times.append(time.perf_counter()))
+
+
 def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor, step_count: int) -> dict[str, float]:
     models = [create_model(), create_model()]
     optimizers = [torch.optim.SGD(each.parameters(), lr=1e-3, momentum=0.9, weight_decay=1e-4) for each in models]
@@ -59,15 +64,16 @@ def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor
         save_model(cluster.initial_model_path, arrays, describe_tensors(tensors))
         cluster.start()
         hook_times: list[float] = []
-        optimizers[1].register_step_post_hook(lambda *_: hook_times.append(time.perf_counter()))
+        add_timers(optimizers[1], hook_times)
         with Worker(models[1], optimizers[1], cluster.config.path, index=0) as worker:
-            optimizers[1].register_step_post_hook(lambda *_: hook_times.append(time.perf_counter()))
+            add_timers(optimizers[1], hook_times)
             batches, rows = worker.iterate([None]), []
             for _ in range(WARMUP_STEP_COUNT + step_count):
                 plain = measure_seconds(lambda: train_step(0))
                 iterating = measure_seconds(lambda: next(batches))
                 stepping = measure_seconds(lambda: train_step(1))
-                rows.append((plain, iterating + stepping, iterating + hook_times[-1] - hook_times[-2]))
+                in_hooks = sum(hook_times[-3::2]) - sum(hook_times[-4::2])
+                rows.append((plain, iterating + stepping, iterating + in_hooks))
             copying = sum(
                 measure_seconds(lambda copy=copy: copy(models[1], worker.array_worker))
                 for copy in (store_local_model, load_start)

@@ -30,7 +30,7 @@ class MixedModel(nn.Module):
         self.embedding, self.head = nn.Embedding(12, 8), nn.Linear(8, 12, bias=False)
         self.head.weight = self.embedding.weight
         self.frozen = nn.Linear(8, 8).requires_grad_(False)
-        self.convolution = nn.Conv2d(2, 2, 2, padding="same").to(memory_format=torch.channels_last)
+        self.convolution = nn.Conv2d(2, 2, 3, padding=1).to(memory_format=torch.channels_last)
         self.norm = nn.BatchNorm1d(8)
         self.layers = nn.ModuleList(nn.Linear(8, 8, dtype=each) for each in (torch.bfloat16, torch.half, torch.double))
         self.scale, self.unused = nn.Parameter(torch.tensor(1.0)), nn.Parameter(torch.randn(3))

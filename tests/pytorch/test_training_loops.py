@@ -10,9 +10,9 @@ from torch import nn
 from torch.utils.data import DataLoader, TensorDataset
 
 from pullpush import Worker
-from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.errors import RunFailedError
 from tests.pytorch.training import (
+    LIVE_BATCH_NORM,
     PLAIN_AVERAGE,
     create_batches,
     create_classifier,
@@ -184,7 +184,11 @@ def test_workers_with_unequal_shards_all_end_with_the_committed_model(tmp_path):
                 take_step(model, optimizer, batch)
         return model.state_dict()
 
-    options = {"worker_count": 4, "site_count": 2, "algorithm": AlgorithmSettings(outer_momentum=0.5)}
+    options = {
+        "worker_count": 4,
+        "site_count": 2,
+        "algorithm": msgspec.structs.replace(LIVE_BATCH_NORM, outer_momentum=0.5),
+    }
     with start_cluster(tmp_path, create_classifier(), rounds=8, local_steps=10, **options) as cluster:
         results, committed = run_workers(train, 4), read_state_dict(cluster)
     assert measure_accuracy(committed) > 0.95

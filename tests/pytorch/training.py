@@ -1,7 +1,7 @@
 """Runs PyTorch workers as threads against a local cluster of real server processes."""
 
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import torch
 from torch import nn
@@ -23,6 +23,7 @@ PLAIN_AVERAGE = AlgorithmSettings(
     upload_bits=32,
     download_bits=32,
 )
+LIVE_BATCH_NORM = AlgorithmSettings(freeze_batch_norm_at=1)
 
 
 def save_module(path, model):
@@ -31,7 +32,7 @@ def save_module(path, model):
 
 
 @contextlib.contextmanager
-def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=None, **run_settings):
+def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=LIVE_BATCH_NORM, **run_settings):
     """By default every round waits for all steps of all workers, so that results do not depend on timing."""
     run = RunSettings(**{"quorum": worker_count, "min_local_steps": run_settings["local_steps"]} | run_settings)
     options = {"worker_count": worker_count, "site_count": site_count, "algorithm": algorithm}
@@ -43,11 +44,8 @@ def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=N
 
 def run_workers(train, worker_count):
     """Calls `train(index)` concurrently and returns the results."""
-    executor = ThreadPoolExecutor(worker_count)
-    try:
-        return list(executor.map(train, range(worker_count)))
-    finally:
-        executor.shutdown(wait=False)
+    with ThreadPool(worker_count) as pool:  # daemon threads, so that a failed test does not block the exit
+        return pool.map(train, range(worker_count), chunksize=1)
 
 
 def read_state_dict(cluster, round_number=None):

@@ -27,7 +27,7 @@ def evaluate_commits(model: nn.Module, loader: Batches, run: str | PathLike[str]
     files, specs = RunFiles.locate(run), describe_tensors(get_tensors(model))
     with Client(files.source) as client:
         next_round = 0
-        for record in [client.get_head()] if files.is_archive else client.follow_commits():
+        for record in client.follow_commits():
             while record.round >= next_round:
                 with contextlib.suppress(UnavailableError):
                     Layout(client.get_manifest().tensors).check_specs(specs)

@@ -40,8 +40,8 @@ def log(
     """Print one line per commit, with the workers that were filtered, down-weighted or refused."""
     from pullpush.cli.summary import describe_record
 
-    with _open_run(run) as (client, files):
-        for record in client.follow_commits(first) if follow and not files.is_archive else client.get_records(first):
+    with _open_run(run) as (client, _):
+        for record in client.follow_commits(first) if follow else client.get_records(first):
             _print_result(as_json, describe_record(record), _format_record(record))
 
 
@@ -94,13 +94,15 @@ def revoke(
     as_json: AsJson = False,
 ) -> None:
     """Refuse these workers for the rest of the run. No server restarts."""
-    from pullpush.config import Config
-
-    with _open_run(run) as (client, files):
-        if files.is_archive:
-            raise ConfigError(f"{run} is an archive; revoke needs the cluster file of a live run")
-        if max(workers) >= (worker_count := Config.load(files.cluster_file).worker_count):
-            raise ConfigError(f"there is no worker {max(workers)}; the indices are 0 to {worker_count - 1}")
+    with _open_run(run) as (client, _):
+        leader = client.get_status()
+        if max(workers) >= leader.worker_count:
+            raise ConfigError(f"there is no worker {max(workers)}; the indices are 0 to {leader.worker_count - 1}")
+        if (remaining_count := leader.worker_count - len({*leader.revoked, *workers})) < leader.quorum:
+            raise ConfigError(
+                f"{remaining_count} workers would remain, fewer than the quorum of {leader.quorum}, and revoking "
+                "cannot be undone; first lower run.quorum or add workers"
+            )
         for worker in workers:
             client.revoke(worker)
     _print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")

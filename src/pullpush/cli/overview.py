@@ -55,7 +55,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, History | 
             if replica:
                 problem = replica.problem or (None if replica.is_ready else "catching up")
                 overview.replicas[name] = ReplicaOverview(
-                    replica.head and replica.head.round, replica.free_bytes, problem
+                    replica.head.round if replica.head else None, replica.free_bytes, problem
                 )
     if overview.leader and overview.leader.head:
         overview.round, overview.model_hash = overview.leader.head.round, overview.leader.head.model_hash

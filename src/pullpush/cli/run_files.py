@@ -63,8 +63,11 @@ class RunFiles:
         return Config.load(self.cluster_file).worker_sites if self.cluster_file.exists() else []
 
     def append_evaluation(self, evaluation: Evaluation) -> None:
-        """Adds a line to the evaluations."""
-        with self.evaluations_file.open("ab") as file:
+        """Adds a line to the evaluations, after ending one that a crash has torn."""
+        with self.evaluations_file.open("a+b") as file:
+            file.seek(max(file.tell() - 1, 0))
+            if file.read() not in (b"", b"\n"):
+                file.write(b"\n")
             file.write(msgspec.json.encode(evaluation) + b"\n")
 
     def read_evaluations(self, model_hashes: dict[int, str]) -> list[Evaluation]:

@@ -11,7 +11,7 @@ from torch import nn
 
 from pullpush.errors import ConfigError, RunFailedError
 from pullpush.worker.array_worker import ArrayWorker, Round
-from pullpush.worker.torch_batch_norm import FrozenBatchNorm
+from pullpush.worker.torch_batch_norm import BatchNormFreezer
 from pullpush.worker.torch_batches import Batch, repeat_batches
 from pullpush.worker.torch_schedule import Schedule, Scheduler, SchedulerUnit, check_scheduler
 from pullpush.worker.torch_tensors import (
@@ -73,7 +73,7 @@ class Worker:
         run = self.config.run
         self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
         self._correction: DriftCorrection
-        self._batch_norm: FrozenBatchNorm | None = None
+        self._batch_norm = BatchNormFreezer(model, optimizer)
         self._has_begun = self._has_stepped = False
         self._stalled_batch_count = 0
         self._hook = optimizer.register_step_post_hook(self._record_step)
@@ -88,7 +88,7 @@ class Worker:
         """Leaves the run and detaches from the optimizer and the scheduler."""
         self._hook.remove()
         self._schedule.close()
-        self._unfreeze_batch_norm()
+        self._batch_norm.close()
         self.array_worker.close()
 
     def iterate(self, loader: Iterable[Batch]) -> Iterator[Batch]:
@@ -143,7 +143,7 @@ class Worker:
             self._load_round(self.round)
         else:
             load_start(self._model, self.array_worker)
-            self._unfreeze_batch_norm()
+            self._batch_norm.close()
 
     def _load_round(self, current: Round) -> None:
         load_start(self._model, self.array_worker)
@@ -151,12 +151,7 @@ class Worker:
         self._schedule.begin_round(current.schedule_round)
         self.step_count = 0
         if self.config.algorithm.is_batch_norm_frozen(current.schedule_round / self.config.run.rounds):
-            self._batch_norm = self._batch_norm or FrozenBatchNorm(self._model)
-
-    def _unfreeze_batch_norm(self) -> None:
-        if self._batch_norm:
-            self._batch_norm.close()
-            self._batch_norm = None
+            self._batch_norm.freeze()
 
     def _finish_round(self) -> None:
         store_local_model(self._model, self.array_worker)

@@ -1,0 +1,80 @@
+"""Run statistics and the report, on constructed records."""
+
+import html.parser
+
+import pytest
+
+from pullpush.cli.history import History, LeftOutWorker
+from pullpush.cli.report import render_report
+from pullpush.cli.run_files import RunFiles
+from pullpush.cli.summary import describe_record, summarize_history
+from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, SealedContribution
+
+MARKUP = '<script>alert("x")</script>'
+
+
+def create_history(rounds, sites, refusals=None, timings=()):
+    """`rounds` has, for each round of 10 s, the (train_seconds, trust) of each sealed worker."""
+    options = {"format_version": 1, "tensors": (), "slice_count": 1, "download_bits": 8, "snapshot_interval": 16}
+    records = [
+        Record(
+            commit=Commit(round=number, attempt="", parent_hash="", model_hash=str(number)),
+            config_hash="",
+            committed_at=10.0 * number,
+            contributors=tuple(worker for worker, (_, trust) in sealed.items() if trust),
+            sealed=tuple(SealedContribution(worker, 5, *values) for worker, values in sealed.items()),
+            refusals=refusals or {},
+            manifest=None if number else Manifest(run_id=MARKUP, settings={"run.rounds": 99}, **options),
+        )
+        for number, sealed in enumerate([{}, *rounds])
+    ]
+    return History(records, list(timings), sites)
+
+
+def test_time_is_split_and_a_false_claim_is_bounded():
+    phases = dict.fromkeys(("collect_seconds", "weigh_seconds", "reduce_seconds", "commit_seconds"), 1.0)
+    timings = RoundTimings(round=1, worker_count=4, sync_seconds=2, discarded_seconds=7, site_bytes={"a": 3}, **phases)
+    history = create_history([{0: (8, 1), 1: (1e7, 0.5), 2: (7, 0)}], list("aabb"), {3: "late"}, [timings])
+    summary, line = summarize_history(history), describe_record(history.rounds[0])
+    assert summary["machine_seconds"] == {"compute": 18, "discarded": 7, "waiting": 15}
+    assert summary["utilization"] == 18 / 40
+    assert summary["sites"]["a"] == {"workers": 2, "acceptance": 1, "trust": 0.75, "bytes_sent": 3}
+    assert summary["sites"]["b"]["acceptance"] == 0
+    assert (line["filtered"], line["down_weighted"], line["refused"]) == ([2], {1: 0.5}, {3: "late"})
+
+
+def test_only_a_persistently_left_out_worker_gets_a_warning():
+    healthy = dict.fromkeys(range(6), (1, 1))
+    rounds = [{0: (1, 1), 1: (1, 0), 2: (1, 0.01), 5: (1, number % 4 == 0)} for number in range(20)]
+    assert create_history([healthy] * 30 + rounds, list("aaabbb"), {3: "non-finite"}).find_left_out_workers() == [
+        LeftOutWorker(1, "a", "filtered"),
+        LeftOutWorker(2, "a", "down-weighted"),
+        LeftOutWorker(3, "b", "non-finite"),
+        LeftOutWorker(4, "b", "absent"),
+    ]
+    assert create_history(rounds + [healthy] * 3, list("aaabbb")).find_left_out_workers() == []
+    assert create_history(rounds[:4], list("aaabbb")).find_left_out_workers() == []
+
+
+class Page(html.parser.HTMLParser):
+    def __init__(self, text):
+        super().__init__()
+        self.tags, self.links, self.text = set(), [], ""
+        self.feed(text)
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.add(tag)
+        self.links += [value for name, value in attributes if name in ("src", "href")]
+
+    def handle_data(self, data):
+        self.text += data
+
+
+@pytest.mark.parametrize("round_count", [0, 1, 6])
+def test_report_is_self_contained_and_keeps_markup_as_text(tmp_path, round_count):
+    history = create_history([{0: (1, 1)}] * round_count, [MARKUP] * 2, {1: MARKUP})
+    page = Page(render_report(history, RunFiles.locate(tmp_path / "cluster.toml")))
+    assert "script" not in page.tags
+    assert f"Run {MARKUP}" in page.text
+    assert (f"{round_count} {MARKUP}" in page.text) == bool(round_count)
+    assert [link[:5] for link in page.links] == ["data:"] * (3 if round_count else 0)

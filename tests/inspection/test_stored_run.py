@@ -1,0 +1,151 @@
+"""The inspection commands on an archive that format version 1 wrote. Every later release must replay it exactly."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+from typer.testing import CliRunner
+
+import pullpush
+from pullpush.cli.main import app
+from pullpush.cli.run_files import RunFiles
+from pullpush.cli.summary import write_run_outputs
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from tests.inspection.create_stored_run import ABSENT_WORKER, ATTACKER, create_model
+from tests.pytorch.training import create_batches, create_classifier
+
+FINAL_HASH = "a5f7b1d1fc7c3650b06438979a959947aebb66f76f97dd5bcd9235a4139ca194"
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return shutil.copytree(Path(__file__).with_name("stored_run"), tmp_path / "exécution d'hier")
+
+
+def run_command(*arguments):
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def read_json(*arguments):
+    return json.loads(run_command(*arguments, "--json"))
+
+
+def test_replay_reproduces_every_hash(archive):
+    assert read_json("verify", archive) == {"round": 6, "model_hash": FINAL_HASH, "is_final": True}
+
+
+@pytest.mark.parametrize("pattern", ["*2.record", "*3.*.aggregate", "*0.*.snapshot0", "*4.*.snapshot1"])
+def test_verify_finds_a_flipped_bit(archive, pattern):
+    (path,) = archive.glob(f"rounds/{pattern}")
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    with pytest.raises(IntegrityError, match=path.name):
+        run_command("verify", archive)
+
+
+def test_export_of_any_round_loads_strictly(archive, tmp_path):
+    hashes = [
+        json.loads(line)["model_hash"] for line in run_command("log", archive, "--first=0", "--json").splitlines()
+    ]
+    path = tmp_path / "model.safetensors"
+    for round_number in (5, 0):
+        assert read_json("export", archive, "-o", path, "--round", round_number)["model_hash"] == hashes[round_number]
+        create_model().load_state_dict(safetensors.torch.load_file(path), strict=True)
+    assert len(set(hashes)) == 7
+
+
+def test_status_and_log_name_the_workers_that_are_left_out(archive):
+    status = read_json("status", archive)
+    assert (status["state"], status["round"], status["model_hash"]) == ("finished", 6, FINAL_HASH)
+    assert status["left_out_workers"] == [
+        {"worker": ATTACKER, "site": "a", "reason": "filtered"},
+        {"worker": ABSENT_WORKER, "site": "b", "reason": "absent"},
+    ]
+    assert "site b: the model is not learning from worker 11 (absent" in run_command("status", archive)
+    assert "10 contributors; filtered: 0" in run_command("log", archive, "--follow").splitlines()[0]
+
+
+def test_run_outputs_form_a_chain_and_account_for_all_time(archive):
+    with pullpush.Client(archive) as client:
+        summary = write_run_outputs(client, archive, {"attackers": [0]})
+    assert json.loads((archive / "summary.json").read_text()) == summary
+    rounds = [json.loads(line) for line in (archive / "rounds.jsonl").read_text().splitlines()]
+    assert [line["round"] for line in rounds] == [1, 2, 3, 4, 5, 6]
+    assert [line["parent_hash"] for line in rounds[1:]] == [line["model_hash"] for line in rounds[:-1]]
+    assert all(len(line["contributors"]) >= summary["quorum"] == 9 for line in rounds)
+    assert sum(summary["machine_seconds"].values()) == pytest.approx(12 * summary["wall_seconds"])
+    assert 0 < summary["utilization"] < 10 / 12
+    assert 0 < summary["sync_seconds_median"] <= summary["sync_seconds_p99"]
+    assert summary["accuracy"] > 0.9
+    assert summary["attackers"] == [0]
+
+
+def test_evaluator_agrees_with_a_direct_computation(archive, tmp_path):
+    inputs, labels = map(torch.cat, zip(*create_batches(5), strict=True))
+    inputs, labels = inputs[labels != 2] + torch.randn(8) * 2, labels[labels != 2]
+    loader = list(zip(inputs.split(50), labels.split(50), strict=True))
+    (evaluation,) = pullpush.evaluate_commits(create_model(), loader, archive)
+    model = create_model().eval()
+    run_command("export", archive, "-o", tmp_path / "model.safetensors")
+    model.load_state_dict(safetensors.torch.load_file(tmp_path / "model.safetensors"))
+    is_correct = (model(inputs).argmax(1) == labels).double()
+    assert evaluation.accuracy == pytest.approx(is_correct.mean().item())
+    assert evaluation.class_accuracies == [
+        None if label == 2 else pytest.approx(is_correct[labels == label].mean().item()) for label in range(4)
+    ]
+    assert read_json("status", archive)["accuracy"] == evaluation.accuracy
+    with pytest.raises(ConfigError, match="this model differs from the run's"):
+        next(pullpush.evaluate_commits(create_classifier(), loader, archive))
+    with pytest.raises(ConfigError, match="held-out loader gave no batch"):
+        next(pullpush.evaluate_commits(create_model(), [], archive))
+
+
+def test_torn_evaluations_and_those_of_another_run_are_ignored(archive):
+    files, expected = RunFiles.locate(archive), read_json("status", archive)["accuracy"]
+    with files.evaluations_file.open("a") as file:
+        file.write('{"round": 6, "model_hash": "other", "accuracy": 0.1}\n{"round": 6, "model_h')
+    assert read_json("status", archive)["accuracy"] == expected
+    (evaluation,) = pullpush.evaluate_commits(create_model(), [(torch.zeros(4, 8), torch.arange(4))], archive)
+    assert read_json("status", archive)["accuracy"] == evaluation.accuracy == 0.25
+
+
+def test_report_works_with_nothing_but_the_rounds(archive, tmp_path):
+    complete, bare = tmp_path / "complete.html", tmp_path / "bare.html"
+    run_command("report", archive, "-o", complete)
+    for name in ("cluster.toml", "evaluations.jsonl", "timings.jsonl"):
+        (archive / name).unlink()
+    assert read_json("report", archive, "-o", bare)["sync_seconds_median"] is None
+    assert [page.read_text().count("<img") for page in (complete, bare)] == [7, 3]
+    assert FINAL_HASH in bare.read_text()
+
+
+def test_archive_is_extended_and_never_mixed_with_a_run_directory(archive, tmp_path):
+    copy = tmp_path / "copy"
+    run_command("archive", archive, copy)
+    for path in copy.glob("rounds/*[56].record"):
+        path.unlink()
+    assert read_json("status", copy)["state"] == "archived"
+    run_command("archive", archive, copy)
+    assert read_json("status", copy) == read_json("status", archive)
+    shutil.rmtree(copy / "rounds")
+    with pytest.raises(ConfigError, match="is the output directory of a run"):
+        run_command("archive", archive, copy)
+
+
+def test_bad_arguments_name_their_cause(archive, tmp_path):
+    for arguments, error, message in [
+        (("status", tmp_path), ConfigError, "has no cluster.toml and is not an archive"),
+        (("log", tmp_path / "missing.toml"), ConfigError, "No such file"),
+        (("export", archive, "--round", 7), ConfigError, "the rounds are 0 to 6"),
+        (("export", archive, "-o", tmp_path / "missing" / "model"), ConfigError, "cannot be written"),
+        (("report", archive, "-o", tmp_path), ConfigError, "cannot be written"),
+        (("revoke", archive, 1), UnavailableError, "is an archive"),
+    ]:
+        with pytest.raises(error, match=message):
+            run_command(*arguments)
