@@ -12,7 +12,7 @@ from pullpush.algorithm.sketch import SKETCH_SIZE
 
 BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
-PROJECTION_LIMIT = 4.0
+PROJECTION_LIMIT = 3.5
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
 _PENALTY_EXPONENT = 4
