@@ -10,11 +10,17 @@ from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
 CLIP_FACTOR = 1.25
+"""Limit of an update's norm, as a multiple of the (f + 1)-th largest norm. See journal/clipping.md."""
 MEDIAN_CLIP_FACTOR = 4.0
+"""A second limit, as a multiple of the median norm, which still holds with more than f attackers."""
 TENSOR_CLIP_FACTOR = 2.0
+"""Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
+"""The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
 HISTORY_DECAYS = (0.98, 0.8)
+"""Per round. The first matches the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
+"""Per round. `filter_groups` requires the first to be 1."""
 TRUST_RECOVERY = 0.02
 """Per round. If trust came back at once, a worker could cancel its history in the rounds in which it has no weight."""
 TRUST_SLACK = 1.5
@@ -54,6 +60,10 @@ def extend_history(history: Floats, worker_count: int) -> Floats:
     return np.pad(history, ((0, missing_count), (0, 0))) if missing_count > 0 else history
 
 
+def _compute_median_norm(rows: Doubles) -> float:
+    return float(np.median(np.sqrt(np.einsum("ij,ij->i", rows, rows))))
+
+
 def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
     return np.divide(limits, norms, out=np.ones_like(norms), where=norms > limits)
 
@@ -81,10 +91,12 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
     is_complete = fractions == fractions.max()
     mean = is_complete @ sketches / is_complete.sum()
     coverage = np.clip(sketches @ mean / (mean @ mean or 1.0), fractions, 1)
-    deviations = sketches - np.outer(coverage - coverage.mean(), mean)
+    deviations = np.outer(coverage.mean() - coverage, mean)
+    deviations += sketches
     deviations -= deviations.mean(axis=0)
-    radius = np.median(np.sqrt(np.einsum("ij,ij->i", deviations, deviations)))
-    return np.asarray(deviations / max(radius, 1e-4 * np.abs(sketches).max(), 1e-100), np.float32)
+    # The lower bounds keep rounding errors among identical updates from counting as deviations.
+    deviations /= max(_compute_median_norm(deviations), 1e-4 * sketches.max(), -1e-4 * sketches.min(), 1e-100)
+    return deviations.astype(np.float32)
 
 
 def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, rows: Floats, group_size: int) -> Doubles:
@@ -128,13 +140,13 @@ def compute_weights(
     At most `max_filtered_count` contributions get zero weight.
     """
     trust, factors, tensor_factors = np.ones(len(workers)), np.ones(len(workers)), np.ones_like(squared_norms)
-    history = history.copy()
+    history, sketches = history.copy(), sketches.astype(np.float64)  # both are edited in place
     displacements = history[:_DISPLACEMENT_ROW_COUNT, :-1].reshape(-1, SKETCH_SIZE)
     if settings.rule == "spectral":
         byzantine_count = settings.get_byzantine_count(len(history) - _DISPLACEMENT_ROW_COUNT)
         minority_count = (len(workers) - 1) // 2
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
-        sketches = sketches * factors[:, None]
+        sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
             trust = _filter(_compute_deviations(sketches, step_fractions), shard_sizes, displacements, rows, group_size)
@@ -146,7 +158,8 @@ def compute_weights(
     aggregate = shares @ sketches
     displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * displacements + aggregate
     history[:_DISPLACEMENT_ROW_COUNT, :-1] = displacements.reshape(_DISPLACEMENT_ROW_COUNT, -1)
-    spread = float(np.median(np.linalg.norm(sketches - aggregate, axis=1)))
+    sketches -= aggregate
+    spread = _compute_median_norm(sketches)
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
     floors = 1e-37 * (trust > 0)
     weights = np.maximum((shares * factors)[:, None] * tensor_factors, floors[:, None])
