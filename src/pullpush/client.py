@@ -218,6 +218,8 @@ class Client:
                 f"the replicas have round {head.round}, but round {self._head.round} was read before"
             )
         self._head = head
+        if self._transport:
+            self._replicas.head = head
         return head
 
     async def _read_majority(self, awaited_round: int | None, min_round: int) -> tuple[list[ReplicaStatus], int]:

@@ -5,17 +5,18 @@ import math
 import re
 import tomllib
 from collections import Counter
+from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property
 from os import PathLike
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 import tomli_w
 from msgspec import Meta, Struct
 
-from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.settings import AlgorithmSettings, Bits, Rule
 from pullpush.errors import ConfigError
 
 MAX_WORKER_COUNT = 4096
@@ -180,6 +181,8 @@ class Config:
         for index, server in enumerate(servers):
             if server.host in ("", "0.0.0.0", "::"):
                 return f'servers[{index}].host = "{server.host}" is not connectable; put a wildcard in listen_host'
+            if not re.fullmatch(r"[\w.-]+|[\da-f]*:[\da-f]*:[\da-f:.]*", server.host, re.ASCII | re.IGNORECASE):
+                return f"servers[{index}].host = {server.host!r}; use a host name or an IP address, with no port"
             if (server.role == "etcd") != (server.peer_port is not None):
                 return f'servers[{index}].peer_port: set it if, and only if, role = "etcd"'
         addresses = [f"{each.host}:{port}" for each in servers for port in (each.port, each.peer_port) if port]
@@ -195,6 +198,20 @@ def _explain_validation_error(message: str) -> str:
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
         tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
         fields = tables.get(unknown[2], ClusterFile).__struct_fields__
-        matches = difflib.get_close_matches(unknown[1], fields, n=1)
-        return f"{message}; " + (f"did you mean `{matches[0]}`?" if matches else f"the fields are {', '.join(fields)}")
-    return message
+        return f"{message}; {_suggest_choice(unknown[1], fields)}"
+    if invalid := re.search(r"Invalid enum value '?(.*?)'? - at `.*\.(\w+)`", message):
+        choices = get_args({"role": Role, "rule": Rule}.get(invalid[2], Bits))
+        return f"{message}; {_suggest_choice(invalid[1], list(map(str, choices)))}"
+    hints = {
+        "matching regex": "use 1 to 50 lowercase letters, digits and inner hyphens",
+        "`datetime`": "write it with its UTC offset, as in 2030-01-31T06:00:00+01:00",
+        "`array`": "write a list as [1, 2], and a table of servers or workers as [[servers]] or [[workers]]",
+        "got `str`": "remove the quotes",
+        "Expected `str`, got": "put the value in quotes",
+    }
+    return next((f"{message}; {hint}" for text, hint in hints.items() if text in message), message)
+
+
+def _suggest_choice(value: str, choices: Sequence[str]) -> str:
+    matches = difflib.get_close_matches(value.lower(), choices, n=1)
+    return f"did you mean `{matches[0]}`?" if matches else f"use one of {', '.join(choices)}"

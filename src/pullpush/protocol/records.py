@@ -47,6 +47,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     attempt: str
     parent_hash: str
     """The `model_hash` of the previous round; empty in round 0."""
+    parent_attempt: str = ""
+    """Tells apart two attempts that gave the same model."""
     model_hash: str
     aggregate_hashes: tuple[str, ...] = ()
     outer_rate: float = 0.0

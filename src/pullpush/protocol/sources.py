@@ -134,6 +134,8 @@ class ReplicaSource(Source):
     def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
         self._transport, self._site, self._excluded = transport, site, excluded
         self._failed_at: dict[str, float] = {}
+        self.head: Record | None = None
+        """The newest record known to be committed."""
 
     def list_replicas(self) -> list[str]:
         """Returns the replicas in the order in which to try them."""
@@ -146,14 +148,14 @@ class ReplicaSource(Source):
         """Moves a replica to the end of the order for a while."""
         self._failed_at[name] = asyncio.get_running_loop().time()
 
-    async def fetch(self, path: str, body: bytes = b"", expected_hash: str | None = None) -> Bytes:
-        """Returns the first intact reply to a request."""
+    async def fetch(self, path: str, body: bytes = b"", is_valid: Callable[[Bytes], bool] | None = None) -> Bytes:
+        """Returns the first valid reply to a request."""
 
         async def fetch_from(name: str) -> Bytes:
             try:
                 payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
-                if expected_hash and compute_hash(payload) != expected_hash:
-                    raise IntegrityError(f"{path} from {name} does not match the hash in its record")
+                if is_valid and not is_valid(payload):
+                    raise IntegrityError(f"{path} from {name} does not match the committed record")
                 return payload
             except TRANSIENT_ERRORS:
                 self.record_failure(name)
@@ -162,15 +164,25 @@ class ReplicaSource(Source):
         return await try_each(self.list_replicas(), fetch_from)
 
     async def read_records(self, first: int, last: int) -> list[Record]:
-        records: list[Record] = []
+        """A replica's newest record can be an abandoned one, so each batch must have a successor or end in `head`."""
+        head, records = self.head, list[Record]()
+
+        def decode(payload: Bytes) -> list[Record]:
+            return msgspec.msgpack.decode(payload.data, type=list[Record])
+
+        def is_valid(payload: Bytes) -> bool:
+            newest = decode(payload)[-1]
+            return head is None or newest.round != head.round or newest == head
+
         for start in range(first, last + 1, RECORD_BATCH_SIZE):
-            body = msgspec.msgpack.encode((start, min(start + RECORD_BATCH_SIZE - 1, last)))
-            records += msgspec.msgpack.decode((await self.fetch("/records", body)).data, type=list[Record])
+            stop = min(start + RECORD_BATCH_SIZE - 1, last)
+            body = msgspec.msgpack.encode((start, stop + (head is not None and stop < head.round)))
+            records += decode(await self.fetch("/records", body, is_valid))[: stop - start + 1]
         return records
 
     async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
         path = get_blob_path("aggregate", commit.round, commit.attempt, index)
-        return await self.fetch(path, expected_hash=commit.aggregate_hashes[index])
+        return await self.fetch(path, is_valid=lambda payload: compute_hash(payload) == commit.aggregate_hashes[index])
 
     async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
         return await self.fetch(get_blob_path("snapshot", commit.round, commit.attempt, index))
@@ -215,7 +227,11 @@ class ReplicaSource(Source):
 
 def check_parent(parent: Commit, commit: Commit) -> None:
     """Raises IntegrityError unless `commit` directly follows `parent`."""
-    if (commit.round, commit.parent_hash) != (parent.round + 1, parent.model_hash):
+    if (commit.round - 1, commit.parent_hash, commit.parent_attempt) != (
+        parent.round,
+        parent.model_hash,
+        parent.attempt,
+    ):
         raise IntegrityError(f"the record of round {commit.round} does not follow that of round {parent.round}")
 
 

@@ -218,7 +218,12 @@ class Aggregator(Service):
 
     async def _find_job(self, call: Call) -> _Job:
         key = call.parse_blob()
-        if not await self._changed.wait_until(lambda: key in self._jobs, ORDER_TIMEOUT_SECONDS):
+
+        def is_decided() -> bool:
+            return key in self._jobs or (self._uploads is not None and key[0] < self._uploads.round)
+
+        await self._changed.wait_until(is_decided, ORDER_TIMEOUT_SECONDS)
+        if key not in self._jobs:
             raise RefusedError("not-found", f"{self.name} has no part in this attempt")
         return self._jobs[key]
 

@@ -121,6 +121,7 @@ class Attempt:
             round=self.round,
             attempt=self.id,
             parent_hash=parent.model_hash,
+            parent_attempt=parent.attempt,
             model_hash=reply.model_hash,
             aggregate_hashes=reply.aggregate_hashes,
             outer_rate=rate,

@@ -97,6 +97,8 @@ class Chain:
 
     async def advance(self, target: Record) -> None:
         """Stores the committed record `target`, after every earlier round that is missing."""
+        if target.round > self.head_round:
+            self._peers.head = target
         if self.head is None and target.round > 0:
             await self._append(await self._peers.read_record(0))
         while self.head_round < target.round - 1:

@@ -95,6 +95,7 @@ async def recover_run(
         _logger.warning("the commit log was rolled back; restoring round %d from the replicas", head.round)
     if head != logged or sum(status.head == head for status in statuses) < config.replica_majority:
         await commit_record(log, replicas, epoch, logged, head)
+    source.head = head
     for name, status in replies.items():
         if not (status and status.is_ready):
             source.record_failure(name)

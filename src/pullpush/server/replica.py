@@ -164,8 +164,8 @@ class Replica(Service):
 
     async def _handle_records(self, call: Call) -> list[Record]:
         first, last = await call.read_message(tuple[int, int])
-        if first < 0 or last - first >= RECORD_BATCH_SIZE:
-            raise RefusedError("malformed", f"ask for at most {RECORD_BATCH_SIZE} records, from round 0 on")
+        if first < 0 or last - first > RECORD_BATCH_SIZE:
+            raise RefusedError("malformed", f"ask for at most {RECORD_BATCH_SIZE + 1} records, from round 0 on")
         return await (await self._open_source(call, last)).read_records(first, last)
 
     async def _handle_aggregate(self, call: Call) -> Bytes:

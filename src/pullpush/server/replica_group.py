@@ -49,6 +49,8 @@ class ReplicaGroup:
             if earlier:  # A slow replica finishes preparing before it hears of the commit.
                 await asyncio.wait(earlier, timeout=STRAGGLER_SECONDS)
                 earlier.clear()
+                if asyncio.current_task() not in self._calls[name][-2:]:
+                    return  # It is a round behind, and a later call makes it catch up.
             while True:
                 try:
                     message = create_message(name)

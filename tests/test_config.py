@@ -1,0 +1,41 @@
+"""Cluster files as people save and mistype them. The sample is the one in the docs."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+
+SAMPLE = re.search(r"```toml\n(.*?)```", (Path(__file__).parents[1] / "docs/configuration.md").read_text(), re.S)[1]
+
+
+def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
+    (tmp_path / "clean.toml").write_text(SAMPLE)
+    (tmp_path / "mon été.toml").write_text(SAMPLE, "utf-8-sig", newline="\r\n")
+    assert Config.load(tmp_path / "mon été.toml").document == Config.load(tmp_path / "clean.toml").document
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_pattern"),
+    [
+        ("rounds =", "round =", "`run`; did you mean `rounds`"),
+        ("= 600", '= "600"', "`run.rounds`; remove the quotes"),
+        ("spectral", "SPECTRAL", "`algorithm.rule`; did you mean `spectral`"),
+        ('rule = "spectral"', "upload_bits = 16", "upload_bits`; use one of 4, 8, 32"),
+        ('"replica"', '"replicas"', r"servers\[2\].role`; did you mean `replica`"),
+        ("+01:00", "", "finish_by`; write it with its UTC offset"),
+        ('"a"', '"Site A"', r"servers\[0\].site`; use 1 to 50 lowercase"),
+        ('"a"', "1", "site`; put the value in quotes"),
+        ("[[workers]]", "[workers]", r"as \[\[servers\]\] or \[\[workers\]\]"),
+        ('"server-a"', '"server-a:7400"', r"servers\[0\].host = .*with no port"),
+        ("7401", "7400", "each needs its own"),
+        ("local_steps = 500", "quorum = 3", "run.quorum = 3 exceeds the 2 workers"),
+        ("count = 2", "count = 5000", r"<= 4096 - at `workers\[0\].count`"),
+    ],
+)
+def test_mistake_is_refused_with_the_file_the_field_and_a_suggestion(tmp_path, old, new, expected_pattern):
+    (tmp_path / "cluster.toml").write_text(SAMPLE.replace(old, new))
+    with pytest.raises(ConfigError, match=f"cluster.toml: .*{expected_pattern}"):
+        Config.load(tmp_path / "cluster.toml")
