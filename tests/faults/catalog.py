@@ -64,8 +64,7 @@ def _break_process(action, role, cluster, generator):
 
 
 def _break_at_point(action, role, point, cluster, generator):
-    name = _choose_target(cluster, generator, "leader" if role == "coordinator" else role)
-    cluster.stop_at_point(name, point)
+    name = cluster.stop_at_point(role if role == "coordinator" else generator.choice(cluster.get_names(role)), point)
     _apply_action(cluster, action, name)
     yield name
     cluster.start(name)
@@ -80,7 +79,7 @@ def _break_site(action, cluster, generator):
 
 def _cut_all_power(point, cluster, generator):
     if point:
-        cluster.stop_at_point(cluster.get_leader(), point)
+        cluster.stop_at_point("coordinator", point)
     else:
         cluster.wait_for_rounds(1)
     names = cluster.get_names()
@@ -188,7 +187,7 @@ def _restore_old_disks(role, count, cluster, generator):
     names = generator.sample(cluster.get_names(role), count)
     directories = [cluster.config.get_data_directory(name) for name in names]
     cluster.pause(*names)
-    time.sleep(0.05)
+    cluster.wait_until(lambda: all(map(cluster.is_paused, names)), f"{names} are paused")
     for directory in directories:
         shutil.copytree(directory, directory.with_suffix(".backup"))
     cluster.start(*names)

@@ -141,6 +141,11 @@ def _find_update_problem(evidence, stored, sent, found):
     return None
 
 
+def is_cause_named(status, outage):
+    """`starting` is the state of a new leader that still waits for the replicas."""
+    return status.state in ("paused", "starting") and re.search(_CAUSES[outage], status.reason)
+
+
 def check_pause(evidence):
     """P4: no round is trained and committed within an outage, `status` names the cause, and training resumes."""
     error = evidence.clock_error_seconds
@@ -152,7 +157,7 @@ def check_pause(evidence):
             if fault.started_at + error < evidence.first_sent_at.get(number, 0) and event.time < fault.time - error:
                 yield f"round {number} was committed during {description}"
         statuses = [each for each in evidence.events[StatusRead] if fault.started_at < each.time < fault.time]
-        is_named = any(each.state == "paused" and re.search(_CAUSES[fault.outage], each.reason) for each in statuses)
+        is_named = any(is_cause_named(each, fault.outage) for each in statuses)
         if not is_named and statuses and statuses[-1].time > fault.started_at + STATUS_DELAY_SECONDS:
             yield f"status did not name the cause of {description}: {statuses[-1].state}, {statuses[-1].reason!r}"
         if not any(sent_at > fault.time for sent_at in evidence.first_sent_at.values()):

@@ -3,6 +3,8 @@
 import signal
 import time
 
+import psutil
+
 from pullpush import Client, save_model
 from pullpush.cli.etcd_gateway import EtcdGateway
 from pullpush.cli.local_cluster import LOOPBACK, PortReservations
@@ -121,13 +123,27 @@ class FaultCluster:
         for name in set(names) & set(self.get_names("replica")):
             drop_unsynced_writes(self.config.get_data_directory(name))
 
-    def stop_at_point(self, name, point):
-        """Starts the process if necessary, and returns once it has paused itself at one of instruments.POINTS."""
-        control = self.processes[name].control
-        control.point = point.encode()
-        self.start(name)
-        self.wait_until(lambda: not control.point, f"{name} reaches the point {point!r}")
-        time.sleep(0.02)
+    def is_paused(self, name):
+        process = psutil.Process(self.processes[name].pid)
+        return all(each.status() == psutil.STATUS_STOPPED for each in (process, *process.children()))
+
+    def stop_at_point(self, prefix, point):
+        """Returns the first process named `prefix`* to pause itself at a point of instruments.POINTS.
+
+        If `prefix` is a whole name, that process is first started or resumed.
+        """
+        names = [prefix] if prefix in self.processes else self.get_names(prefix)
+        controls = {name: self.processes[name].control for name in names}
+        for control in controls.values():
+            control.point = point.encode()
+        self.start(*self.processes.keys() & {prefix})
+        stopped = self.wait_until(
+            lambda: next((name for name in names if not controls[name].point), None), f"{prefix} reaches {point!r}"
+        )
+        for control in controls.values():
+            control.point = b""
+        self.wait_until(lambda: self.is_paused(stopped), f"{stopped} is paused")
+        return stopped
 
     def stop_replicas_while_recording(self, coordinator, holder):
         """Returns once the replicas are paused, with the next record on `holder` alone. No standby may be running."""
@@ -137,7 +153,7 @@ class FaultCluster:
         for name, control in controls.items():
             control.point = b"recorded" if name == holder else b"recording"
         self.start(coordinator)
-        self.wait_until(lambda: not any(control.point for control in controls.values()), "every replica is recording")
+        self.wait_until(lambda: all(map(self.is_paused, controls)), "every replica is recording")
 
     def poll(self):
         """Reads the new events, and records each process that ended by itself."""

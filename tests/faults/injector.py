@@ -4,6 +4,7 @@ import contextlib
 import time
 
 from tests.faults.catalog import KINDS
+from tests.faults.checker import is_cause_named
 from tests.faults.history import Fault, StatusRead
 
 OVERLAP_PREFIX = "overlapping: "
@@ -37,7 +38,9 @@ def inject_fault(cluster, generator, name, extra_seconds=0.0):
             cluster.wait_for_rounds(3)
         elif blocks in _OUTAGES:
             time.sleep(2)
-            cluster.wait_for_event(StatusRead, lambda status: status.state == "paused", "the status is `paused`")
+            cluster.wait_for_event(
+                StatusRead, lambda status: is_cause_named(status, blocks), "the status names the cause"
+            )
         else:
             time.sleep(generator.uniform(0, 4))
         time.sleep(extra_seconds)
