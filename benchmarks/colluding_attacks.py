@@ -7,6 +7,7 @@ import torch
 
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Shard
+from pullpush.algorithm.codec import decode, encode
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS, Weighing, compute_weights
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
@@ -106,6 +107,7 @@ class ColludingAttack(Attack):
         self.strengths: list[float] = []
         """Of each shift sent so far."""
         self._history = self._displacements = 0.0
+        self._residuals: dict[int, Floats] = {}
 
     def corrupt_shard(self, simulation: Simulation, worker: int) -> Shard:
         name, shards, class_count = (
@@ -150,6 +152,13 @@ class ColludingAttack(Attack):
                     name, local, start, round_number=number, generator=self._generator, strength=options.strength
                 )
                 uploads.updates[worker] = local - start
+        self._quantize(uploads.updates, simulation.settings.upload_bits)
+
+    def _quantize(self, updates: Floats, bits: int) -> None:
+        """Applies error feedback; plain rounding would erase a small shift of an already quantized update."""
+        for worker in self.attackers:
+            self._residuals[worker] = updates[worker] + self._residuals.get(worker, 0)
+            decode(encode(self._residuals[worker], bits), bits, updates[worker])
 
     def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
         name, mean = self._options.attack, honest.mean(axis=0)

@@ -63,6 +63,14 @@ def test_norm_is_preserved_for_structured_updates(values):
     assert min(ratios) > 0.75 and max(ratios) < 1.25
 
 
+def test_norm_of_a_constant_update_is_preserved_in_a_large_model():
+    block_tensors = np.zeros(1 << 16, np.int64)
+    payload = encode(np.ones(len(block_tensors) * BLOCK_SIZE, np.float32), 4)
+    for seed in range(10):
+        sketch, squared_norms = Projection(seed, block_tensors).measure(payload, 4)
+        assert np.linalg.norm(sketch) == pytest.approx(np.sqrt(squared_norms[0]), rel=0.15)
+
+
 @pytest.mark.parametrize("value", [np.nan, np.inf, 1e30])
 def test_non_finite_or_overflowing_value_gives_non_finite_norm(value):
     values = draw_values(0)

@@ -45,7 +45,9 @@ class Projection:
     def __init__(self, seed: int, block_tensors: Indices) -> None:
         generator = np.random.default_rng(seed)
         self._block_tensors = block_tensors
-        self._signs = generator.choice(np.array([-1, 1], np.float32), _SIGN_COUNT + BLOCK_SIZE)
+        # The table holds every sign and its negation; otherwise its mean would add up over the blocks of a large model.
+        signs = generator.choice(np.array([-1, 1], np.float32), _SIGN_COUNT // 2)
+        self._signs = np.concatenate([signs, -signs, signs[:BLOCK_SIZE]])
         self._sign_offsets = generator.integers(_SIGN_COUNT, size=len(block_tensors))
         self._bucket_offsets = generator.integers(SKETCH_SIZE, size=len(block_tensors))
 
