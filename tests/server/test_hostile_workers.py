@@ -188,3 +188,17 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
         with pytest.raises(RunFailedError, match="revoked worker 3"):
             pullpush.ArrayWorker(TENSORS, config.path, index=3)
         assert contribute(config, header, create_payload()) == "revoked"
+
+
+def test_header_that_is_not_text_is_refused(idle_run):
+    aggregator = idle_run[0].servers[AGGREGATOR]
+    fields = f"POST /contribute/0 HTTP/1.1\r\nHost: a\r\n{VERSION_HEADER}: 1\r\n{CONTRIBUTION_HEADER}: ".encode()
+
+    async def send():
+        context = create_tls_context(idle_run[0], HOSTILE)
+        reader, writer = await asyncio.open_connection(aggregator.host, aggregator.port, ssl=context)
+        writer.write(fields + b"\xff\r\n\r\n")
+        with contextlib.closing(writer):
+            return await reader.readuntil(b'",')
+
+    assert asyncio.run(send()).endswith(b'["malformed",')

@@ -176,3 +176,15 @@ def test_schedule_completes_before_the_wall_clock_deadline(total, seconds_left, 
     assert completed == total
     assert seconds_left > 0
     assert round_count == total or not has_time
+
+
+def test_flapping_aggregator_without_slices_does_not_postpone_the_seal():
+    config, live = create_config(), list_live_aggregators(create_config())
+    del live["aggregator-1"]
+    state = RoundState(config, SLICING, 5, DEADLINE)
+    for now in range(12):
+        flapping = {"aggregator-1": "first"} if now % 2 else {}
+        state.set_placement(place_slices(config, SLICING, live | flapping, state.placement), now)
+        deliver(state, range(19), now)
+        verdict = decide(state, now)
+    assert verdict.should_seal

@@ -1,7 +1,9 @@
 """The aggregator: holds slices of contributions, sums them on the leader's order, and serves its site's downloads."""
 
 import asyncio
+import logging
 import secrets
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
@@ -9,7 +11,7 @@ from aiohttp import WSMsgType, web
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
-from pullpush.errors import RefusedError, UnavailableError
+from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol.concurrency import Signal, race, start_task
 from pullpush.protocol.credentials import read_sketch_seed
 from pullpush.protocol.messages import (
@@ -33,7 +35,10 @@ HEARTBEAT_SECONDS = 0.4
 ORDER_TIMEOUT_SECONDS = 3.0
 """How long a request may wait for the leader's order that it has overtaken."""
 HEAD_START_BYTES_PER_SECOND = 125e6
+MAX_REPLICA_READS_PER_WORKER = 2
 _BATCH_SECONDS = 0.002
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -77,6 +82,7 @@ class Aggregator(Service):
         self._changed = Signal()
         self._replicas = ReplicaSource(self.transport, self.spec.site)
         self._cache = BlobCache()
+        self._read_slots = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_REPLICA_READS_PER_WORKER))
         self.add_route("link", self._handle_link, ["coordinator"])
         self.add_route("reduce", self._handle_reduce, ["coordinator"])
         self.add_route("exchange", self._handle_exchange, ["aggregator"])
@@ -112,6 +118,8 @@ class Aggregator(Service):
         self._links.add(link)
         try:
             await race(receive_orders(), send_reports())
+        except ConfigError as error:
+            _logger.error("%s", error)
         finally:
             self._links.discard(link)
         return websocket
@@ -248,10 +256,16 @@ class Aggregator(Service):
             await asyncio.sleep(job.server_count * len(aggregate) / HEAD_START_BYTES_PER_SECOND)
         return aggregate
 
-    async def _handle_committed_blob(self, call: Call) -> Bytes:
-        self._authorize_worker(call)
-        key, path = call.parse_blob(), call.request.path
-        job = self._jobs.get(key) if path.startswith("/aggregate/") else None
+    async def _handle_committed_blob(self, call: Call) -> Bytes | web.StreamResponse:
+        worker, key = self._authorize_worker(call), call.parse_blob()
+        job = self._jobs.get(key) if call.route == "aggregate" else None
         if job and job.task.done() and not job.task.cancelled() and not job.task.exception():
             return job.task.result()
-        return await self._cache.get(path, lambda: self._replicas.fetch(path))
+        # A slot is held until the blob is sent, so a worker that reads slowly or disconnects pins little memory.
+        async with self._read_slots[worker]:
+            path = get_blob_path(call.route, *key)
+            read = self._cache.get(path, lambda: self._replicas.fetch(path))
+            try:
+                return await call.send_payload(await asyncio.shield(read))
+            finally:
+                await asyncio.wait([read])

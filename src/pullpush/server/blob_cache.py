@@ -19,14 +19,14 @@ class BlobCache:
     def __init__(self) -> None:
         self._entries: dict[str, tuple[asyncio.Task[Bytes], float]] = {}
 
-    async def get(self, path: str, fetch: Callable[[], Coroutine[Any, Any, Bytes]]) -> Bytes:
-        """Returns a cached blob, or the result of `fetch`. Failures are not cached."""
+    def get(self, path: str, fetch: Callable[[], Coroutine[Any, Any, Bytes]]) -> asyncio.Task[Bytes]:
+        """Returns the shared task that fetches a blob. Failures are not cached."""
         task = self._entries.pop(path)[0] if path in self._entries else None
         if task is None or _has_failed(task):
             task = start_task(fetch())
             task.add_done_callback(lambda _: self.evict())
         self._entries[path] = task, time.monotonic()
-        return await asyncio.shield(task)
+        return task
 
     def evict(self) -> None:
         """Drops failures, idle blobs and those beyond the size limit."""

@@ -76,7 +76,7 @@ class Chain:
     async def prepare(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
         if self.head != request.parent:
-            raise RefusedError("wrong-parent", f"the head is round {self.head_round}, not the attempt's parent")
+            raise RefusedError("conflict", f"the head is round {self.head_round}, not the attempt's parent")
         round_number, attempt = self.head_round + 1, request.attempt
         history_path = self.store.get_path(round_number, f"{attempt}.filter")
         for path in (history_path, self.store.get_path(round_number, f"{attempt}.aggregate")):
@@ -92,7 +92,9 @@ class Chain:
         try:
             model_hash = await self._derive(attempt, payloads, request.outer_rate, request.outer_momentum)
         finally:
+            candidate_id, self._candidate_id = self._candidate_id, None
             aggregate_hashes, _ = await writes
+        self._candidate_id = candidate_id  # Only now may a commit rely on the aggregate being stored.
         return PrepareReply(model_hash, aggregate_hashes)
 
     async def advance(self, target: Record) -> None:
@@ -110,7 +112,7 @@ class Chain:
         if self.head_round < target.round:
             await self._append(target)
         elif (self.head if self.head_round == target.round else await self.source.read_record(target.round)) != target:
-            raise IntegrityError(f"this replica holds another record of round {target.round}")
+            raise RefusedError("conflict", f"this replica holds another record of round {target.round}")
 
     async def abandon_head(self) -> None:
         """Sets the head's record aside. For a record that the log forgot and that only a minority ever held."""

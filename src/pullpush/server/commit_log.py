@@ -2,9 +2,14 @@
 
 from abc import ABC, abstractmethod
 
+from pullpush.errors import PullPushError
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
+
+
+class DeposedError(PullPushError):
+    """This coordinator's epoch no longer leads, or the head is not the one that it knows."""
 
 
 def get_head_id(record: Record | None) -> str:

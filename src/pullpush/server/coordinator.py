@@ -13,10 +13,10 @@ from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, race
 from pullpush.protocol.messages import JoinReply, RunStatus, WorkerReport
 from pullpush.protocol.sources import ReplicaSource
-from pullpush.server.commit_log import LEASE_SECONDS
+from pullpush.server.commit_log import LEASE_SECONDS, DeposedError
 from pullpush.server.leader import Leader
 from pullpush.server.log_factory import open_commit_log
-from pullpush.server.recovery import DeposedError, RunState, recover_run
+from pullpush.server.recovery import RunState, recover_run
 from pullpush.server.replica_group import ReplicaGroup
 from pullpush.server.service import Call, Service
 

@@ -15,13 +15,14 @@ PROBATION_INTERVAL = 16
 """Every so many rounds the leader also waits for workers that kept missing, so that they can return."""
 MAX_DIVERGENCE_COUNT = 3
 VERIFIED_FRACTION = 0.95
-_VERIFY_TIMEOUT_SECONDS = 30.0
+_MIN_VERIFY_TIMEOUT_SECONDS = 3.0
 _LAST_REPORT_SECONDS = 0.5
 
 
 @dataclass
 class _Verification:
     sealed: Set[int]
+    round_seconds: float
     verified_at: dict[int, float] = field(default_factory=dict)
     last_step_at: float | None = None
     discarded_seconds: float = 0.0
@@ -46,12 +47,12 @@ class Fleet:
         """Returns the workers whose training diverged repeatedly in the open round."""
         return {worker for worker, count in self._divergence_counts.items() if count >= MAX_DIVERGENCE_COUNT}
 
-    def close_round(self, round_number: int, sealed: Set[int]) -> None:
+    def close_round(self, round_number: int, sealed: Set[int], round_seconds: float) -> None:
         """Counts who missed a committed round, and starts collecting its verifications."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
         self._absent = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
         self._divergence_counts.clear()
-        self._verifications[round_number] = _Verification(sealed)
+        self._verifications[round_number] = _Verification(sealed, round_seconds)
 
     def add_report(self, worker: int, report: WorkerReport, open_round: int) -> None:
         """Takes a worker's report."""
@@ -64,7 +65,7 @@ class Fleet:
                 continue
             verification.verified_at[worker] = now
             if round_number == report.round:
-                verification.discarded_seconds += report.discarded_seconds
+                verification.discarded_seconds += min(report.discarded_seconds, verification.round_seconds)
                 if report.waited_seconds is not None and worker in verification.sealed:
                     last_step_at = now - report.waited_seconds
                     verification.last_step_at = max(verification.last_step_at or last_step_at, last_step_at)
@@ -73,7 +74,8 @@ class Fleet:
     async def measure_sync(self, round_number: int) -> tuple[float | None, float]:
         """Returns a committed round's sync time and discarded training time, once workers have reported."""
         verification, live = self._verifications[round_number], set(self.connected)
-        verified_at, deadline = verification.verified_at, time.monotonic() + _VERIFY_TIMEOUT_SECONDS
+        verified_at = verification.verified_at
+        deadline = time.monotonic() + min(max(verification.round_seconds, _MIN_VERIFY_TIMEOUT_SECONDS), 60)
 
         def get_required_count() -> int:
             return max(math.ceil(VERIFIED_FRACTION * len(live & self.connected | verified_at.keys())), 1)

@@ -246,7 +246,7 @@ class Leader:
             site_bytes={},
         )
         run.advance(record, attempt.weighing.history)
-        self._fleet.close_round(record.round, set(attempt.sealed))
+        self._fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1])
         self._open_round()
         _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
         task = start_task(self._store_timings(timings, attempt.count_site_bytes(self._service.spec.site)))

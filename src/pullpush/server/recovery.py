@@ -11,7 +11,7 @@ import numpy as np
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.weights import create_history
 from pullpush.config import Config
-from pullpush.errors import PullPushError, UnavailableError
+from pullpush.errors import UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS
 from pullpush.protocol.layout import Layout, describe_arrays
 from pullpush.protocol.messages import PrepareReply, ReplicaStatus
@@ -20,15 +20,11 @@ from pullpush.protocol.model_state import ModelState, Slicing, compute_model_has
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, get_fixed_settings
 from pullpush.protocol.sources import ReplicaSource, get_blob_path
 from pullpush.server.attempt import compute_config_hash, create_attempt_id
-from pullpush.server.commit_log import CommitLog
+from pullpush.server.commit_log import CommitLog, DeposedError
 from pullpush.server.placement import choose_slice_count
 from pullpush.server.replica_group import ReplicaGroup
 
 _logger = logging.getLogger(__name__)
-
-
-class DeposedError(PullPushError):
-    """This coordinator's epoch no longer leads, or the head is not the one that it knows."""
 
 
 @dataclass
@@ -87,7 +83,10 @@ async def recover_run(
             if not (status and status.is_ready)
         )
         raise UnavailableError(f"waiting for a majority of replicas: {'; '.join(problems)}")
-    head = max(filter(None, [logged, *(status.head for status in statuses)]), key=lambda each: each.round, default=None)
+    # Of two records of one round, a majority's may have been exposed, so it goes before the log's.
+    heads = [status.head for status in statuses if status.head]
+    candidates = [*(each for each in heads if heads.count(each) >= config.replica_majority), logged, *heads]
+    head = max(filter(None, candidates), key=lambda each: each.round, default=None)
     if head is None:
         first_record = head = await asyncio.to_thread(_create_first_record, config, epoch)
         await replicas.call_majority("/initialize", lambda _: first_record, PrepareReply)

@@ -90,18 +90,24 @@ class Replica(Service):
         log_read = start_task(self._log.read_head())
         statuses = list((await self._peers.read_statuses()).values())
         heads = [status.head for status in statuses if status]
+        # Only a log that was not rolled back, or all peers together, know of every round that was exposed.
         try:
-            heads.insert(0, await log_read)
+            logged = await log_read
         except UnavailableError:
-            if not all(statuses):  # Only the log, or all peers together, know of every round that was exposed.
+            if not all(statuses):
                 raise
+        else:
+            is_rolled_back = any(head and (logged is None or logged.round < head.round) for head in heads)
+            if is_rolled_back and chain.head is None and not all(statuses):
+                raise UnavailableError("this disk is empty and the commit log is behind; waiting for every replica")
+            heads.insert(0, logged)
         target = max(filter(None, heads), key=lambda record: record.round, default=None)
         if target and target != chain.head and target.round >= chain.head_round:
             # The leader normally delivers a record first, which saves fetching its aggregate across sites.
             await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 * self._is_ready)
             try:
                 await self._change_chain(lambda: chain.advance(target))
-            except IntegrityError:
+            except (IntegrityError, RefusedError):
                 await self._resolve_conflict()
                 raise
         if not self._is_ready:

@@ -5,10 +5,11 @@ from collections import Counter
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
 
-from pullpush.errors import RefusedError, RunFailedError
+from pullpush.errors import PullPushError, RefusedError, RunFailedError
 from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
 from pullpush.protocol.records import RoundTimings
 from pullpush.protocol.transport import Transport
+from pullpush.server.commit_log import DeposedError
 
 CALL_TIMEOUT_SECONDS = 120.0
 STRAGGLER_SECONDS = 5.0
@@ -39,7 +40,8 @@ class ReplicaGroup:
         """Returns the reply that a majority gave. Waits for as long as there is none."""
         config, changed = self._transport.config, Signal()
         replies: Counter[_Reply] = Counter()
-        failures: list[RunFailedError] = []
+        failures: list[PullPushError] = []
+        conflicts: set[str] = set()
         pending = self.pending = {replica.name for replica in config.get_servers("replica")}
 
         def is_settled() -> bool:
@@ -65,6 +67,10 @@ class ReplicaGroup:
                     self.errors[name] = str(error)
                     if isinstance(error, RefusedError) and error.reason == "diverged":
                         failures.append(RunFailedError(f"training diverged: {error.detail}"))
+                    if isinstance(error, RefusedError) and error.reason == "conflict":
+                        conflicts.add(name)
+                        if len(conflicts) > len(config.get_servers("replica")) - config.replica_majority:
+                            failures.append(DeposedError(f"the replicas have another head: {error.detail}"))
                 if is_settled():
                     break
                 await asyncio.sleep(2 * RETRY_SECONDS)

@@ -71,7 +71,7 @@ class RoundState:
             for key in [key for key in receipts if key[1] in lost]:
                 del receipts[key]
             self._assemble(worker, now)
-        if lost:
+        if any(lost.intersection(names) for names in previous.sites.values()):
             self._resend_until = now + RESEND_SECONDS
 
     def add_receipt(self, aggregator: str, receipt: Receipt, now: float) -> None:

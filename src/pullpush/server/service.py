@@ -45,6 +45,7 @@ class Call:
 
     request: web.BaseRequest
     peer: Identity
+    route: str
     arguments: list[str]
 
     async def read_body(self) -> Bytes:
@@ -61,6 +62,14 @@ class Call:
         if round_number < 0 or index < 0 or not (attempt.isascii() and attempt.replace("-", "").isalnum()):
             raise RefusedError("malformed", "the path must be /<kind>/<round>/<attempt>/<index>")
         return round_number, attempt, index
+
+    async def send_payload(self, payload: Bytes) -> web.StreamResponse:
+        """Answers with a binary body, and returns once it is sent."""
+        response = web.StreamResponse(headers={"Content-Length": str(len(payload))})
+        await response.prepare(self.request)
+        async for chunk in iterate_chunks(payload):
+            await response.write(chunk)
+        return response
 
     async def accept_websocket(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> web.WebSocketResponse:
         """Upgrades the connection."""
@@ -145,19 +154,20 @@ class Service(ABC):
                 raise RefusedError("version", f"{self.name} speaks protocol {PROTOCOL_VERSION}, not {version[:20]}")
             if peer.role == "worker" and self._request_counts[peer] > MAX_REQUESTS_PER_WORKER:
                 raise RefusedError("busy", f"a worker may have {MAX_REQUESTS_PER_WORKER} requests in flight")
-            reply = await handler(Call(request, peer, arguments))
+            call = Call(request, peer, route, arguments)
+            reply = await handler(call)
+            if isinstance(reply, np.ndarray):
+                reply = await call.send_payload(reply)
         except RefusedError as error:
             return web.Response(status=409, body=msgspec.json.encode((error.reason, error.detail)))
-        except msgspec.DecodeError as error:
-            return web.Response(status=409, body=msgspec.json.encode(("malformed", str(error)[:200])))
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            return web.Response(status=409, body=msgspec.json.encode(("malformed", ascii(str(error)[:200]))))
         except (PullPushError, OSError) as error:
             return web.Response(status=503, text=str(error))
         finally:
             self._request_counts[peer] -= 1
         if isinstance(reply, web.StreamResponse):
             return reply
-        if isinstance(reply, np.ndarray):
-            return web.Response(body=iterate_chunks(reply), headers={"Content-Length": str(len(reply))})
         return web.Response(body=msgspec.msgpack.encode(reply))
 
     async def _handle_ping(self, call: Call) -> float:

@@ -169,7 +169,8 @@ class Connection:
                     held_at.setdefault(index, time.monotonic())
                     break
                 except RefusedError as error:
-                    self.refusal = error.reason
+                    if self.refusal not in _FINAL_REFUSALS:
+                        self.refusal = error.reason
                     self._changed.notify()
                     if error.reason in _FINAL_REFUSALS:
                         break
