@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import math
+
 import numpy as np
 
 from pullpush.algorithm.kernels import Floats, compile_kernel
@@ -9,8 +11,14 @@ from pullpush.algorithm.settings import AlgorithmSettings
 
 
 def get_outer_coefficients(settings: AlgorithmSettings, round_number: int, round_count: int) -> tuple[float, float]:
-    """Returns the rate and the momentum of round `round_number` (from 1). The commit record stores both."""
-    return settings.outer_rate, settings.outer_momentum
+    """Returns the rate and the momentum of round `round_number` (from 1). The commit record stores both.
+
+    The momentum is capped in short runs, which would end before its oscillation decays: see journal/recipe.md.
+    The last round is a plain average, so that the exported model does not lie beyond the workers' models.
+    """
+    if round_number >= round_count:
+        return 1.0, 0.0
+    return settings.outer_rate, min(settings.outer_momentum, 1 - 1 / math.sqrt(round_count))
 
 
 @compile_kernel()

@@ -1,0 +1,34 @@
+import numpy as np
+import pytest
+
+from pullpush.algorithm.outer import apply_outer_step, get_outer_coefficients
+from pullpush.algorithm.settings import AlgorithmSettings
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_step_has_the_bits_of_separately_rounded_float32_operations(is_in_place):
+    generator = np.random.default_rng(0)
+    magnitudes = (10 ** generator.uniform(-42, 10, 5000)).astype(np.float32)  # includes subnormal values
+    update, model, velocity = generator.standard_normal((3, 5000), np.float32) * magnitudes
+    expected_velocity = np.float32(0.9) * velocity + update
+    expected_model = model + np.float32(1.3) * (update + np.float32(0.9) * expected_velocity)
+    outputs = (model, velocity) if is_in_place else np.empty((2, 5000), np.float32)
+    apply_outer_step(update, 1.3, 0.9, model, velocity, *outputs)
+    assert outputs[0].tobytes() == expected_model.tobytes()
+    assert outputs[1].tobytes() == expected_velocity.tobytes()
+
+
+@pytest.mark.parametrize("round_count", [10, 30, 300, 2000])
+def test_defaults_converge_when_workers_reach_the_optimum_in_one_round(round_count):
+    """The stiffest case: the update is the whole distance. A rate above 1.36 diverges at momentum 0.9."""
+    model, velocity = np.ones(1, np.float32), np.zeros(1, np.float32)
+    for round_number in range(1, round_count + 1):
+        assert abs(model[0]) < 2
+        coefficients = get_outer_coefficients(AlgorithmSettings(), round_number, round_count)
+        apply_outer_step(-model, *coefficients, model, velocity, model, velocity)
+    assert abs(model[0]) < 0.01
+
+
+def test_momentum_is_capped_only_in_short_runs():
+    momenta = [get_outer_coefficients(AlgorithmSettings(), 1, count)[1] for count in (1, 25, 100, 2000)]
+    assert momenta == pytest.approx([0, 0.8, 0.9, 0.9])
