@@ -23,7 +23,7 @@ from pullpush.protocol.records import get_fixed_settings
 
 VERSION_HEADER = "Pullpush-Version"
 CONTRIBUTION_HEADER = "Pullpush-Contribution"
-CHUNK_SIZE = 256 * 1024
+CHUNK_SIZE = 128 * 1024
 MAX_MESSAGE_BYTES = 256 * 2**20
 CONNECT_TIMEOUT_SECONDS = 5.0
 TCP_TIMEOUT_SECONDS = 6

@@ -4,6 +4,7 @@ import asyncio
 import json
 import logging
 import resource
+from concurrent.futures import ThreadPoolExecutor
 
 import uvloop
 from threadpoolctl import threadpool_limits
@@ -15,6 +16,8 @@ from pullpush.server.coordinator import Coordinator
 from pullpush.server.replica import Replica
 from pullpush.server.service import Service
 
+THREAD_COUNT = 6
+"""Each thread gets its own malloc arena, and more of them add memory but no speed."""
 _SERVICES: dict[str, type[Service]] = {"aggregator": Aggregator, "coordinator": Coordinator, "replica": Replica}
 
 
@@ -43,6 +46,7 @@ def run_server(config: Config, name: str) -> None:
     logging.getLogger("asyncio").addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL"))
 
     async def serve() -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
         await _SERVICES[config.servers[name].role](config, name).serve()
 
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:

@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -132,7 +132,7 @@ class Service(ABC):
             handler_cancellation=True,
             access_log=None,
             keepalive_timeout=600,
-            read_bufsize=CHUNK_SIZE,
+            read_bufsize=CHUNK_SIZE // 2,
             auto_decompress=False,
         )
         await asyncio.get_running_loop().create_server(handler, sock=listener, ssl=context, backlog=8192)
@@ -143,6 +143,10 @@ class Service(ABC):
         certificate = request.get_extra_info("peercert")
         if not certificate:  # The connection has already closed.
             return web.Response(status=400)
+        # The TLS layer keeps every connection's buffers at their peak size, by default over 1 MB.
+        transport: Any = request.transport
+        transport.set_write_buffer_limits(CHUNK_SIZE // 2)
+        transport.set_read_buffer_limits(CHUNK_SIZE // 2)
         peer = Identity(*certificate["subject"][0][0][1].split(":"))
         route, *arguments = request.path[1:].split("/")
         handler, roles = self._routes.get(route, (None, ()))
