@@ -1,0 +1,50 @@
+# Where a commit lives, and who may see it
+
+## Problem
+
+A round must survive any one site, appear exactly once, and never be seen and then lost. Two stores take part: etcd,
+which can order but cannot hold 25 MB a round, and the replicas, which hold data but cannot order. Either can come back
+with an empty or an old disk.
+
+## The protocol
+
+Store the candidate on a majority of replicas; compare-and-swap the head in etcd; store the record on a majority of
+replicas; only then announce. The last two steps are serial and cost 0.12 to 0.15 s at 30 to 80 ms round trips (measured
+on real machines). Workers download the candidate meanwhile, so this is mostly hidden.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What does etcd hold? | Every record; or only the head | Only the head. The replicas need every record anyway, for a majority and for archives. etcd's size is then constant, and restoring it after a loss is one write and not 2,000. |
+| How does a client read the head? | From etcd; from the leader; from a majority of replicas | A majority of replicas, then wait until a majority has the newest answer. etcd's head can be one round ahead of what may be exposed, and a finished run must be readable with no leader. |
+| Three replicas for four sites, or four, or five? | | Three. Four tolerate no more, and five cost two more copies. The fourth site's joiners are served by its aggregators, which fetch each blob once. |
+| What does a joiner download? | The head's state, pinned in a replica's memory; or the newest snapshot and the aggregates since | Snapshot and replay. Every blob is immutable and cacheable, a slow download cannot be overtaken, and there is no second code path. It costs up to 15 aggregates more. |
+| Error feedback on the aggregate? | A residual in the owner's memory; or unbiased dither seeded by the round | Dither. A residual is 100 MB of state that a restart loses, and then the same contributions would no longer give the same hashes. It is free at 8 bits. At 4 bits it is not; see compression.md. |
+| How is a slice pinned between sketch and sum? | Hash every upload; or a token that the aggregator issues per upload | A token. It names the very buffer that was measured, and costs no pass over the data. |
+| Do aggregators fence old leaders? | By epoch; or not at all | Not at all. Plans name tokens and attempts, so an old leader can waste work but not change a result, and the log fences its commit. An epoch fence would lock out every leader after etcd is rebuilt, since revisions restart at 1. |
+| When has a restarted replica caught up? | After hearing from all its peers; or from the log | From the log, or else from all peers. Always requiring all peers would leave two of three replicas paused for as long as the third is down. |
+
+The last choice leaves one hole, which docs/guarantees.md states: a disk that silently goes back in time while the other
+holder of the newest round is unreachable. From inside, that is the same as a restart, so the only alternative is to
+stall after every double fault.
+
+## Wrong guesses
+
+All were found by the history checker or by a code review, not by the author.
+
+- **A bit per worker tells it whether it was included.** Not if it restarted inside the round (the bit was its previous
+  life's, and it kept an offset for work that it never sent), nor if it slept through two commits. The announcement now
+  carries the nonce of the worker's newest sealed contribution.
+- **The parent's model hash identifies the parent.** Workers resend the same payloads, so two attempts of one round give
+  the same model. After a log rollback one replica kept the abandoned record for good. Records now name the parent's
+  attempt too, and a reader accepts a batch of records only if it has a successor or ends in the known head.
+- **A log that answers is up to date.** With the log and one disk lost, and the other holder unreachable, the empty
+  replica trusted the empty log and an exposed round was forked. That loss is detectable, since the log is behind a peer.
+  An empty replica now waits for all peers in that case.
+- **Retrying `/prepare` until a majority agrees always ends.** Not once the replicas have adopted a round that the
+  leader does not know. A majority of conflicts now ends the term, and recovery prefers a majority's record to the log's.
+- **Any record on a stopped run's disks may be read.** It is committed, but one disk can still lose it. Offline reads
+  need the newest round in a majority of the directories.
+- **Queueing calls per replica keeps a slow one in step.** It made a convoy: each late `/prepare` waited 3 s for a
+  candidate that was gone, which made the next one late. One replica stayed off the fast path for 165 rounds.
+- **Catch-up is bound by bandwidth.** With a small model it was one round trip between sites per round. It now reads 16
+  rounds, or 64 MiB, ahead.
