@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
-from pullpush.algorithm.weights import TRUST_RECOVERY, compute_weights, create_history, extend_history
+from pullpush.algorithm.weights import HISTORY_DECAYS, TRUST_RECOVERY, compute_weights, create_history, extend_history
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -77,9 +77,11 @@ def test_slow_workers_keep_their_weight_when_the_mean_update_dominates():
 @pytest.mark.parametrize("claimed_fraction", [0.0, 1.0, 1e9])
 def test_reversed_updates_are_filtered_whatever_step_count_they_claim(claimed_fraction):
     fleet = Fleet()
-    sketches = fleet.draw() + fleet.draw(1)
-    sketches[:10] *= -1
-    weighing = fleet.weigh(sketches, step_fractions=np.r_[np.full(10, claimed_fraction), np.ones(90)])
+    progress, fractions = fleet.draw(1), np.r_[np.full(10, claimed_fraction), np.ones(90)]
+    for _ in range(5):
+        sketches = fleet.draw() + progress
+        sketches[:10] *= -1
+        weighing = fleet.weigh(sketches, step_fractions=fractions)
     assert weighing.trust[:10].max() < 0.05 and weighing.trust[10:].mean() > 0.95
 
 
@@ -129,11 +131,19 @@ def test_decoy_groups_do_not_raise_the_limit():
 
 def test_trust_recovers_gradually_and_fully():
     fleet = Fleet()
+    shifts = np.outer(np.arange(100) < 10, fleet.draw(1))
+    trusts = [fleet.weigh(fleet.draw() + sign * shifts).trust[:10].mean() for sign in [1] * 6 + [-1] * 6 + [0] * 80]
+    assert trusts[5] < 0.05
+    assert trusts[15] < 0.05 + 10 * TRUST_RECOVERY  # although the attackers have canceled their history
+    assert trusts[-1] > 0.95
+
+
+def test_moderate_bias_is_scaled_to_the_limit_and_not_dropped():
+    fleet = Fleet()
     sketches = fleet.draw()
-    sketches[:10] = sketches[0]
-    assert fleet.weigh(sketches).trust[:10].max() < 0.05
-    trusts = [fleet.weigh(fleet.draw()).trust[:10].mean() for _ in range(70)]
-    assert trusts[9] < 0.1 + 10 * TRUST_RECOVERY and trusts[-1] > 0.95
+    sketches[:10] += 0.5 * fleet.draw(1)
+    trust = fleet.weigh(sketches).trust
+    assert 0.5 < trust[:10].mean() < 0.85 and trust[10:].min() > 0.95
 
 
 def test_small_tensor_is_clipped_by_itself_and_large_excess_scales_the_update():
@@ -145,14 +155,17 @@ def test_small_tensor_is_clipped_by_itself_and_large_excess_scales_the_update():
     assert weights[0, 0] == pytest.approx(weights[2:].max()) and weights[1, 0] < 0.1 * weights[0, 0]
 
 
-def test_absent_and_added_workers_leave_other_rows_intact():
+def test_history_of_absent_worker_only_decays_while_the_fleet_grows():
     fleet = Fleet(20)
     fleet.weigh(fleet.draw())
     before = fleet.history
     fleet.history = extend_history(before, 23)
     assert fleet.history.shape == create_history(23).shape
     fleet.weigh(fleet.draw(22), workers=np.delete(np.arange(23), 19))
-    assert np.array_equal(fleet.history[-4], before[-1]) and fleet.history[-1].any()
+    np.testing.assert_allclose(
+        fleet.history[-4, :-1], before[-1, :-1] * np.repeat(HISTORY_DECAYS, SKETCH_SIZE), rtol=1e-6
+    )
+    assert fleet.history[-1].any()
 
 
 @settings(max_examples=150, deadline=None, derandomize=True, database=None)

@@ -14,11 +14,15 @@ BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
 PROJECTION_LIMIT = 3.5
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
+BIAS_CLIP_RANGE = 2.0
+"""Up to this multiple of the limit, a bias is only scaled down to the limit. A steeper penalty would drop a rare class:
+the less weight its holders get, the larger their bias grows."""
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
 _PENALTY_EXPONENT = 4
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
 _MAX_PASS_COUNT = 6
+_TOLERANCE = 0.02
 _MIN_TRUST = 1e-6
 
 
@@ -51,6 +55,8 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
     so the model hardly moves along it, while a bias does harm only if the model follows it. Displacement 0 spans
     the whole run; a bias against it is limited too, since that shrinks the model or holds it back.
     """
+    # In a small fleet, the model also follows a single honest worker that holds a class alone.
+    projection_limit = PROJECTION_LIMIT * (1 + group_size**-2)
     gram = rows @ rows.T
     gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
     for _ in range(_MAX_PASS_COUNT):
@@ -58,25 +64,27 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
             break
         members, projections = _find_groups(gram, trust.astype(np.float32), group_size)
         member_projections = members * projections
-        biases = member_projections.sum(axis=1) / group_size
+        biases = member_projections.sum(axis=1, dtype=np.float64) / group_size
 
         # One of the group_size + 1 largest projections is honest, so this cap keeps attackers from raising the limits.
         cap = np.sort(projections.max(axis=0))[-group_size - 1]
         capped_biases = np.minimum(member_projections, cap).sum(axis=1) / group_size
         low_bias, median_bias = np.maximum(np.quantile(capped_biases, [0.16, 0.5]), 0.01)
-        ratios = biases / (median_bias + max(BIAS_MARGIN * median_bias, 2 * (median_bias - low_bias)))
+        bias_ratios = biases / (median_bias + max(BIAS_MARGIN * median_bias, 2 * (median_bias - low_bias)))
         centered = displacement_projections - trust @ displacement_projections / trust.sum()
         components = (members * trust) @ centered / group_size
         typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / np.sqrt(SKETCH_SIZE))
         # A penalty moves the model against its group, so a limit on negative recent components would escalate itself.
         components[:, :1] = np.abs(components[:, :1])
-        ratios = np.maximum(ratios, (components / (PROJECTION_LIMIT * typical_components)).max(axis=1, initial=0))
-        if ratios.max() <= 1:
+        projection_ratios = (components / (projection_limit * typical_components)).max(axis=1, initial=0)
+        ratios = np.maximum(bias_ratios, projection_ratios)
+        if ratios.max() <= 1 + _TOLERANCE:
             break
 
         # The largest biases go first: they shift the center, and with it every other group's bias.
         is_flagged = ratios > max(1, 0.7 * ratios.max())
-        penalties = 1 - ratios[is_flagged, None] ** -_PENALTY_EXPONENT
+        bias_divisors = np.maximum(bias_ratios, BIAS_CLIP_RANGE * (bias_ratios / BIAS_CLIP_RANGE) ** _PENALTY_EXPONENT)
+        penalties = 1 - 1 / np.maximum(bias_divisors, projection_ratios**_PENALTY_EXPONENT)[is_flagged, None]
         # A member takes the whole penalty from the geometric mean of the bias and its limit; below, a squared part.
         full_penalty_levels = np.maximum(biases[is_flagged] / np.sqrt(ratios[is_flagged]), 1e-6)
         involvement = np.clip(member_projections[is_flagged] / full_penalty_levels[:, None], 0, 1) ** 2

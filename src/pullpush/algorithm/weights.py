@@ -100,14 +100,13 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
 
 
 def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, rows: Floats, group_size: int) -> Doubles:
-    """Returns each contribution's trust, and advances its history `rows` by one round in place."""
+    """Returns each contribution's trust, and adds this round to its history `rows` in place."""
     directions = displacements / (np.linalg.norm(displacements.astype(np.float64), axis=1, keepdims=True) + 1e-100)
     # The model also follows an honest worker whose shard gives it a large weight.
     discounts = np.sqrt(np.maximum(shard_sizes / shard_sizes.mean(), 1))[:, None]
     sums = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)
     trust: Doubles = np.ones(len(rows))
-    for total, decay in zip(sums, HISTORY_DECAYS, strict=True):
-        total *= decay
+    for total in sums:
         total += deviations
         projections = total @ directions.T.astype(np.float32) / discounts.astype(np.float32)
         trust = filter_groups(total, projections, trust, group_size)
@@ -148,6 +147,8 @@ def compute_weights(
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
+            # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
+            history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
             trust = _filter(_compute_deviations(sketches, step_fractions), shard_sizes, displacements, rows, group_size)
             history[_DISPLACEMENT_ROW_COUNT + workers] = rows
