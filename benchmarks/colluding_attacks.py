@@ -23,7 +23,7 @@ SHIFT_ATTACKS = (
     "alie",
     "ipm",
 )
-"""Send the honest mean plus `strength` x the honest spread, in a direction given by `_get_direction`."""
+"""Send the honest mean plus `strength` x the honest spread in some direction; docs/robustness.md describes each."""
 OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor")
 ALL_ATTACKS = (*OTHER_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
 
