@@ -1,0 +1,79 @@
+"""Times what an operator waits for, on one machine: start-up, joining, the read commands and a replica's catch-up.
+
+python -m benchmarks.operations --parameters 14000 --tensors 6 --rounds 2000
+"""
+
+import argparse
+import contextlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pullpush
+from benchmarks.sync_round import create_tensors, start_workers
+from pullpush.cli.local_cluster import LocalCluster
+from pullpush.config import RunSettings
+
+
+@contextlib.contextmanager
+def measure(name):
+    started = time.monotonic()
+    yield
+    print(f"{name}_seconds {time.monotonic() - started:.2f}", flush=True)
+
+
+def run_command(*arguments):
+    subprocess.run([sys.executable, "-m", "pullpush.cli", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+
+
+def wait_for_catch_up(client, name, round_number):
+    while not ((status := client.get_replica_statuses()[name]) and status.is_ready):
+        time.sleep(0.05)
+    assert status.head.round == round_number
+
+
+def measure_operations(options, cluster, directory):
+    tensors, specs = create_tensors(options)
+    path = cluster.config.path
+    pullpush.save_model(cluster.initial_model_path, tensors, specs)
+    with pullpush.Client(path, timeout_seconds=600) as client:
+        with measure("start_to_round_0"):
+            cluster.start()
+            client.get_head()
+        with measure("all_rounds"):
+            for worker in start_workers(options, cluster.config, range(cluster.config.worker_count)):
+                worker.join()
+        with measure("join"):
+            pullpush.ArrayWorker(tensors, path, specs=specs, index=0).close()
+        for command in ("status", "log", "verify"):
+            with measure(command):
+                run_command(command, path)
+        with measure("export_old_round"):
+            run_command("export", path, "--round", options.rounds - 1, "--output", directory / "old.safetensors")
+        cluster.processes["replica-2"].kill()
+        shutil.rmtree(cluster.config.get_data_directory("replica-2"))
+        with measure("replica_catch_up"):
+            cluster.start()
+            wait_for_catch_up(client, "replica-2", options.rounds)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parameters", type=int, default=25_000_000)
+    parser.add_argument("--tensors", type=int, default=161)
+    parser.add_argument("--rounds", type=int, default=31, help="31 leaves the longest replay after a snapshot")
+    parser.set_defaults(compute_seconds=0.0, stragglers=False, together=False, trace=False, seed=0)
+    options = parser.parse_args()
+    run, use_etcd = RunSettings(rounds=options.rounds), bool(shutil.which("etcd"))
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        LocalCluster.create(Path(directory), run, worker_count=4, site_count=4, use_etcd=use_etcd) as cluster,
+    ):
+        measure_operations(options, cluster, Path(directory))
+
+
+if __name__ == "__main__":
+    main()
