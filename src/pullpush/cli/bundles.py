@@ -10,6 +10,7 @@ from pathlib import Path
 from cryptography import x509
 from msgspec.structs import replace
 
+from pullpush.cli.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.topology import get_replica_client_identity, get_worker_indices
 from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
@@ -81,7 +82,7 @@ def write_bundles(config: Config) -> dict[str, Path]:
             _copy_file(source / name, credentials / name, 0o600)
         if host in model_hosts:
             _copy_file(config.resolve_path(config.run.initial_model), directory / run.initial_model, 0o644)
-    first, *others = (directory / config.path.name for directory in bundles.values())
+    first, *others = (directory / CLUSTER_FILE_NAME for directory in bundles.values())
     replace(config.document, run=run).save(first)
     for path in others:
         _copy_file(first, path, 0o644)

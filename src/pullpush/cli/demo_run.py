@@ -11,7 +11,6 @@ from pullpush.cli.local_run import LocalOptions, LocalRun
 from pullpush.cli.processes import ManagedProcess
 from pullpush.cli.report import write_report
 from pullpush.cli.run_files import RunFiles
-from pullpush.cli.topology import WORKER_NICENESS
 from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.demo.attacks import ATTACK_NAMES
@@ -52,7 +51,7 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
         ]
         environment = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
         log_path = run.cluster.log_directory / "workers.log"
-        fleet = ManagedProcess("workers", command, log_path, environment, niceness=WORKER_NICENESS)
+        fleet = ManagedProcess("workers", command, log_path, environment)
         summary = run.execute([fleet], {"attackers": list(range(attacker_count))})
         report_path = options.directory / "report.html"
         with Client(path) as client:

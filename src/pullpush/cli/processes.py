@@ -141,8 +141,12 @@ def log_event(message: str, level: str = "warning", **fields: object) -> None:
 @contextlib.contextmanager
 def hold_lock(path: Path, holder: str) -> Iterator[None]:
     """Holds an exclusive lock, which ends with this process. Raises ConfigError, naming `holder`, if it is taken."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("a") as file:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        file = path.open("a")
+    except OSError as error:
+        raise ConfigError(f"{path.parent} is not a writable directory: {error.strerror}") from None
+    with file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:

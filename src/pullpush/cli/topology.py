@@ -1,6 +1,7 @@
 """The default placement of servers on hosts, and the processes that a cluster file describes."""
 
 import itertools
+import math
 import os
 import shutil
 import sys
@@ -14,7 +15,7 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.credentials import OPERATOR, Identity
 
 REPLICA_COUNT = 3
-WORKER_NICENESS = 10
+MIN_WORKER_NICENESS = 10
 
 
 def plan_servers(
@@ -102,10 +103,15 @@ def create_worker_processes(
             command,
             log_directory / f"worker-{index}.log" if log_directory else None,
             get_worker_environment(config, index, indices),
-            niceness=WORKER_NICENESS,
+            niceness=get_worker_niceness(len(indices)),
         )
         for index in indices
     ]
+
+
+def get_worker_niceness(worker_count: int) -> int:
+    """Returns a niceness at which all workers of a core weigh no more than one server. Each step divides by 1.25."""
+    return min(max(math.ceil(math.log(worker_count / _get_core_count(), 1.25)), MIN_WORKER_NICENESS), 19)
 
 
 def _get_core_count() -> int:

@@ -1,9 +1,10 @@
 """The training loop of one demo worker: an ordinary PyTorch loop, plus its straggling and its attack."""
 
 import gc
+import importlib
 import itertools
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
@@ -51,7 +52,9 @@ def _take_step(model: nn.Module, optimizer: torch.optim.Optimizer, criterion: nn
 
 
 def prepare_for_fork(task: Task) -> None:
-    """Loads everything that training loads lazily, so that forked workers share it: 8 MiB each, not 129."""
+    """Loads everything that training loads lazily, so that forked workers share it. journal/launcher-processes.md."""
+    for name in ("numpy.ma", "encodings.idna"):  # Numba's first call and the first TLS connection import these
+        importlib.import_module(name)
     torch.set_num_threads(1)
     model = task.create_model()
     optimizer = task.create_optimizer(model)
@@ -60,7 +63,7 @@ def prepare_for_fork(task: Task) -> None:
     gc.freeze()
 
 
-def train_worker(config: Config, task: Task, scenario: Scenario, index: int) -> None:
+def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_joined: Callable[[], None]) -> None:
     """Trains as worker `index` until the run ends."""
     generator = np.random.default_rng([scenario.seed, 4, index])
     torch.manual_seed(int(generator.integers(2**63)))
@@ -89,6 +92,7 @@ def train_worker(config: Config, task: Task, scenario: Scenario, index: int) -> 
         index=index,
         on_round_end=corrupt_upload if is_attacker else None,
     ) as worker:
+        on_joined()
         for batch in worker.iterate(_ShuffledBatches(inputs, labels, task.batch_size)):
             if worker.round and worker.step_count == 0:
                 round_number, awake_since = worker.round.number, time.monotonic()
