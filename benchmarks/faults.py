@@ -83,7 +83,7 @@ def main(
     first_seed: int = 0,
     job_count: int = 4,
     kind: str = typer.Option("", help="Only kinds of fault whose name contains this."),
-    parameter_count: int = 0,
+    parameter_count: int = typer.Option(2**19, help="The default gives one slice per site."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):

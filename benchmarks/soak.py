@@ -5,6 +5,7 @@ connections to every server are left open without a handshake. The servers are t
 """
 
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -71,6 +72,7 @@ def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_direc
             samples = run_with_churn(cluster, round_count)
             violations = find_violations(cluster.collect_evidence())
     shutil.rmtree(output_directory / "data")
+    (output_directory / "samples.json").write_text(json.dumps(samples))
     print("| Server | Warm MiB | Final MiB | Warm descriptors | Final descriptors |\n|---|--:|--:|--:|--:|")
     grown = []
     for name, rows in samples.items():

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 
 import psutil
 
-from pullpush.cli.etcd_member import request_reset
 from tests.faults.cluster import SITES
 from tests.faults.instruments import POINTS
 
@@ -160,15 +159,10 @@ def _fill_disks(count, cluster, generator):
         cluster.processes[name].control.is_disk_full = False
 
 
-def _remove_directory(cluster, name):
-    cluster.kill(name)
-    shutil.rmtree(cluster.config.get_data_directory(name))
-
-
 def _empty_disk(role, cluster, generator):
     cluster.wait_for_repairs()
     name = generator.choice(cluster.get_names(role))
-    _remove_directory(cluster, name)
+    cluster.remove_disk(name)
     cluster.start(name)
     yield name
 
@@ -176,7 +170,7 @@ def _empty_disk(role, cluster, generator):
 def _replace_all_disks(role, cluster, generator):
     cluster.wait_for_repairs()
     for name in generator.sample(cluster.get_names(role), 3):
-        _remove_directory(cluster, name)
+        cluster.remove_disk(name)
         cluster.start(name)
         cluster.wait_until_healthy()
     yield role
@@ -201,13 +195,8 @@ def _restore_old_disks(role, count, cluster, generator):
 
 
 def _reset_etcd(cluster, generator):
-    names = cluster.get_names("etcd")
-    cluster.kill(*names)
-    for name in names:
-        _remove_directory(cluster, name)
-    request_reset(cluster.config, generator.choice(names))
+    cluster.reset_etcd()
     yield "etcd"
-    cluster.start(*names)
 
 
 def _orphan_record(cluster, generator):
@@ -218,8 +207,8 @@ def _orphan_record(cluster, generator):
     cluster.stop_replicas_while_recording(leader, holder)
     lost = [leader, *others, *generator.sample(cluster.get_names("worker"), generator.randrange(2))]
     cluster.cut_power(*lost, *cluster.get_names("aggregator") * (len(lost) > 3))
-    for _ in _reset_etcd(cluster, generator):
-        cluster.start(*cluster.get_names("coordinator", "aggregator"), *others)
+    cluster.reset_etcd()
+    cluster.start(*cluster.get_names("coordinator", "aggregator"), *others)
     cluster.wait_for_rounds(generator.randint(1, 3))
     cluster.start(holder, *lost)
     yield holder
@@ -228,6 +217,7 @@ def _orphan_record(cluster, generator):
 def _fail_etcd_writes(cluster, generator):
     name = generator.choice(cluster.get_names("etcd"))
     (etcd,) = psutil.Process(cluster.processes[name].pid).children()
+    cluster.supervised.add(name)
     etcd.rlimit(psutil.RLIMIT_FSIZE, (0, 0))
     yield name
 
@@ -272,6 +262,7 @@ def _damage_etcd(cluster, generator):
         "r+b"
     ) as file:
         file.truncate(generator.randrange(4096))
+    cluster.supervised.add(name)
     cluster.start(name)
     yield name
 

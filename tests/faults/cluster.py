@@ -1,5 +1,6 @@
 """A recorded cluster on real etcd, in four sites, whose processes and disks a test can break."""
 
+import shutil
 import signal
 import time
 
@@ -7,6 +8,7 @@ import psutil
 
 from pullpush import Client, save_model
 from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.etcd_member import request_reset
 from pullpush.cli.local_cluster import LOOPBACK, PortReservations
 from pullpush.cli.topology import create_server_process, plan_servers
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
@@ -78,6 +80,8 @@ class FaultCluster:
         self.events, self.head_round, self.status = [], -1, None
         self.damaged_files = {}
         """The original content of each file that a replica has yet to repair."""
+        self.supervised = set()
+        """etcd members with a broken disk. They exit while the others have no quorum, and must then be restarted."""
         self._history, self._started = HistoryReader(config.resolve_path("history")), set()
 
     def __enter__(self):
@@ -123,6 +127,19 @@ class FaultCluster:
         for name in set(names) & set(self.get_names("replica")):
             drop_unsynced_writes(self.config.get_data_directory(name))
 
+    def remove_disk(self, name):
+        self.kill(name)
+        shutil.rmtree(self.config.get_data_directory(name))
+
+    def reset_etcd(self):
+        """Loses every member's disk, and does what `pullpush reset-etcd` does."""
+        names = self.get_names("etcd")
+        self.kill(*names)
+        for name in names:
+            self.remove_disk(name)
+        request_reset(self.config, names[0])
+        self.start(*names)
+
     def is_paused(self, name):
         process = psutil.Process(self.processes[name].pid)
         return all(each.status() == psutil.STATUS_STOPPED for each in (process, *process.children()))
@@ -164,7 +181,9 @@ class FaultCluster:
             elif isinstance(event, StatusRead):
                 self.status = event
         for name in sorted(self._started):
-            if code := self.processes[name].get_exit_code():
+            if (code := self.processes[name].get_exit_code()) and name in self.supervised:
+                self.start(name)
+            elif code:
                 self._started.remove(name)
                 self.recorder.record(Crashed(error=f"{name} exited with code {code}"))
 
@@ -231,6 +250,10 @@ class FaultCluster:
 
             self.wait_until(is_caught_up, f"every replica has round {expected_round}")
 
+    def wait_for_etcd(self):
+        gateway = EtcdGateway(self.config)
+        self.wait_until(lambda: all(map(gateway.is_voting, self.config.get_servers("etcd"))), "every etcd member votes")
+
     def wait_for_repairs(self):
         for path, content in self.damaged_files.items():
             self.wait_until(lambda: path.exists() and path.read_bytes() == content, f"{path} is repaired")  # noqa: B023
@@ -239,9 +262,10 @@ class FaultCluster:
     def wait_until_healthy(self):
         """Returns once every replica is up to date, every etcd member votes, and every worker has contributed."""
         self.poll()
-        first_index, gateway = len(self.events), EtcdGateway(self.config)
+        first_index = len(self.events)
         self.wait_for_replicas()
-        self.wait_until(lambda: all(map(gateway.is_voting, self.config.get_servers("etcd"))), "every etcd member votes")
+        self.wait_for_etcd()
+        self.supervised.clear()
 
         def get_absent_workers():
             present = {each.actor for each in self.events[first_index:] if getattr(each, "is_included", False)}

@@ -1,6 +1,7 @@
 """Deliberate defects, applied inside forked processes, which show that each check can fail."""
 
 import dataclasses
+import math
 import os
 
 import msgspec
@@ -58,6 +59,16 @@ def send_stale_parent(name):
 
     if name == "worker-0":
         ArrayWorker.begin_round = begin_stale_round
+
+
+def diverge_in_one_slice(name):
+    finish_round = ArrayWorker.finish_round
+
+    def finish_with_nan(self, *arguments):
+        self.parameters[0] = math.nan
+        return finish_round(self, *arguments)
+
+    ArrayWorker.finish_round = finish_with_nan
 
 
 def lower_quorum(name):

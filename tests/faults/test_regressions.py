@@ -3,9 +3,13 @@
 import random
 import time
 
+import psutil
+import pytest
+
+from tests.faults import defects
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import StatusRead
+from tests.faults.history import Answered, StatusRead
 from tests.faults.injector import inject_fault
 
 
@@ -66,3 +70,54 @@ def test_replica_takes_part_in_rounds_again_after_a_pause(tmp_path):
             cluster.stop_at_point("replica-0", "prepared")
         assert cluster.head_round < resumed_round + 30
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+@pytest.mark.parametrize("is_empty_replica_first", [False, True])
+def test_empty_replica_and_empty_log_do_not_fork_the_run(tmp_path, is_empty_replica_first):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        cluster.kill("replica-2")
+        cluster.wait_for_rounds(3)
+        cluster.kill(*cluster.get_names())
+        cluster.remove_disk("replica-1")
+        cluster.reset_etcd()
+        cluster.start("replica-1" if is_empty_replica_first else "replica-2")
+        cluster.wait_for_etcd()
+        time.sleep(1)
+        cluster.start(*set(cluster.get_names()) - {"replica-0"})
+        cluster.wait_for_event(StatusRead, lambda status: True, "a coordinator is elected")
+        time.sleep(3)
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_leader_adopts_a_record_that_returns_after_the_log_was_reset(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start(*set(cluster.processes) - {"coordinator-1", "coordinator-2"})
+        cluster.wait_for_rounds(3)
+        cluster.stop_replicas_while_recording("coordinator-0", "replica-0")
+        cluster.kill(*cluster.get_names())
+        cluster.reset_etcd()
+        cluster.start(*cluster.get_names("coordinator", "aggregator"), "replica-1", "replica-2")
+        cluster.get_leader()
+        cluster.start("replica-0")
+        time.sleep(3)
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_replica_stores_no_record_whose_aggregate_it_failed_to_write(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        psutil.Process(cluster.processes["replica-0"].pid).rlimit(psutil.RLIMIT_FSIZE, (100_000, 100_000))
+        cluster.wait_for_rounds(4)
+        evidence = cluster.collect_evidence()
+    assert not [name for name in evidence.disks[0].damaged_files if name.endswith(".aggregate")]
+    assert find_violations(evidence) == {}
+
+
+def test_worker_is_told_of_a_non_finite_slice_while_its_other_slices_are_accepted(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.diverge_in_one_slice]) as cluster:
+        cluster.start(*cluster.get_names("etcd", "replica", "aggregator", "coordinator"), "worker-0")
+        for _ in range(10):
+            assert cluster.wait_for_event(Answered, lambda event: True, "worker-0 is answered").reason == "non-finite"
