@@ -46,6 +46,10 @@ def read_findings(cluster_file):
     return document
 
 
+def read_errors(cluster_file):
+    return [finding for finding in read_findings(cluster_file)["findings"] if finding["level"] == "error"]
+
+
 def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments):
     run_pullpush(*init_arguments)
     cluster_file = init_arguments[1]
@@ -70,7 +74,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     assert "has no ca.key" in run_pullpush("init", bundles / "127.0.0.2" / "cluster.toml", expected_code=2).stderr
 
 
-def test_hosts_run_from_their_bundles_restart_servers_and_take_an_added_worker(init_arguments, tmp_path):
+def test_hosts_run_from_their_bundles_and_the_cluster_changes_during_the_run(init_arguments, tmp_path):
     run_pullpush(*init_arguments)
     cluster_file, gate = init_arguments[1], tmp_path / "gate"
 
@@ -81,8 +85,7 @@ def test_hosts_run_from_their_bundles_restart_servers_and_take_an_added_worker(i
     def start_workers(host):
         return stack.enter_context(start_pullpush("workers", copy_bundle(host), "--", *SCRIPT, "--gate", gate))
 
-    errors = [each["message"] for each in read_findings(cluster_file)["findings"] if each["level"] == "error"]
-    assert [message.split()[0] for message in errors] == SERVER_HOSTS
+    assert [each["message"].split()[0] for each in read_errors(cluster_file)] == SERVER_HOSTS
     with contextlib.ExitStack() as stack:
         servers = [stack.enter_context(start_pullpush("server", copy_bundle(host))) for host in SERVER_HOSTS]
         wait_until(lambda: read_findings(cluster_file)["passed"])
@@ -99,16 +102,21 @@ def test_hosts_run_from_their_bundles_restart_servers_and_take_an_added_worker(i
             child.kill()
             wait_until(lambda: find_child(server, name) not in (None, child))  # noqa: B023 - called at once
 
-        cluster_file.write_text(cluster_file.read_text().replace("[run]", "[run]\nquorum = 4") + ADDED_WORKER)
+        servers[2].kill()
+        text = cluster_file.read_text().replace("[run]", "[run]\nquorum = 4").replace("127.0.0.4", "127.0.0.5")
+        cluster_file.write_text(text + ADDED_WORKER)
         run_pullpush("init", cluster_file)
-        for host in SERVER_HOSTS:
+        for host in (*SERVER_HOSTS[:2], *WORKER_HOSTS):
             copy_bundle(host)
+        stack.enter_context(start_pullpush("server", copy_bundle("127.0.0.5")))
+        wait_until(lambda: not any(each["topic"] == "reachability" for each in read_errors(cluster_file)))
         workers.append(start_workers("gpu-d"))
         wait_until(lambda: '"quorum": 4' in run_pullpush("status", cluster_file, "--json").stdout)
         gate.touch()
         assert json.loads(run_pullpush("wait", cluster_file, "--json").stdout)["rounds"] == 4
         assert read_rounds(cluster_file.parent)[-1]["contributors"] == [0, 1, 2, 3]
         assert [worker.wait() for worker in workers] == [0] * 4
+        wait_until(lambda: all(status and status.head.round == 4 for status in client.get_replica_statuses().values()))
         servers[0].terminate()
         assert servers[0].wait() == 143
 

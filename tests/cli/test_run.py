@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
@@ -49,6 +50,8 @@ def test_run_writes_outputs_and_repeating_it_starts_no_second_run(tmp_path):
     assert (directory / "logs" / "worker-1.log").read_text() == log
 
     assert "--seed = 7, not 8" in run_pullpush(*get_arguments(directory, "--seed", 8), expected_code=2).stderr
+    shutil.rmtree(directory / "data")
+    assert "no run to resume" in run_pullpush(*arguments, expected_code=2).stderr
     assert read_rounds(directory) == rounds
 
 

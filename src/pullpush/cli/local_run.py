@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
-from pullpush.cli.launch_record import FILE_NAME, LaunchRecord, get_default_directory, parse_finish_by
+from pullpush.cli.launch_record import LaunchRecord, get_default_directory, parse_finish_by
 from pullpush.cli.local_cluster import LocalCluster
 from pullpush.cli.monitor import RunMonitor, print_message
 from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
@@ -97,12 +97,11 @@ class LocalRun:
                         replace(record, finish_by=options.finish_by).save(directory)
                         yield cls(cluster, record)
                     return
-            if not record:
-                _check_unused(directory)
+            _check_unused(directory, has_failed_start=record is not None)
             record = LaunchRecord(options=options.fixed_options, started_at=time.time(), finish_by=options.finish_by)
             record.save(directory)
             with _create_cluster(options, shard_sizes) as cluster:
-                print_message(f"Starting a run in {directory}")
+                print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
                 write_initial_model(cluster.config)
                 yield cls(cluster, record)
 
@@ -194,10 +193,12 @@ class LocalRun:
                 )
 
 
-def _check_unused(directory: Path) -> None:
-    for name in (CLUSTER_FILE_NAME, "data", "initial.safetensors", "model.safetensors", "rounds.jsonl", "summary.json"):
+def _check_unused(directory: Path, has_failed_start: bool) -> None:
+    """Refuses to overwrite anything but the inputs of a start that failed before its servers ran."""
+    inputs = () if has_failed_start else (CLUSTER_FILE_NAME, "initial.safetensors")
+    for name in ("model.safetensors", "rounds.jsonl", "summary.json", "data", *inputs):
         if (directory / name).exists():
-            raise ConfigError(f"{directory} has {name} but no {FILE_NAME}; choose another --output-directory")
+            raise ConfigError(f"{directory} has {name} but no run to resume; choose another --output-directory")
 
 
 def _parse_finish_by(options: LocalOptions) -> datetime | None:

@@ -110,7 +110,9 @@ class RunMonitor:
     def _describe_round(self, record: Record) -> str:
         filtered = [str(each.worker) for each in record.sealed if each.trust == 0]
         listed = f" (#{' #'.join(filtered)})" if 0 < len(filtered) <= _LISTED_WORKER_COUNT else ""
-        return f"contributors {len(record.contributors)}/{self.config.worker_count}  filtered {len(filtered)}{listed}"
+        counts = f"contributors {len(record.contributors)}/{self.config.worker_count}  filtered {len(filtered)}{listed}"
+        skipped_count = record.commit.schedule_round - record.round
+        return f"{counts}  {skipped_count} rounds skipped for finish_by" if skipped_count else counts
 
     def _run_reader(self, function: Callable[[Client], None]) -> None:
         try:
