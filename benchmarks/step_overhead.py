@@ -2,8 +2,9 @@
 
     OMP_NUM_THREADS=1 python -m benchmarks.step_overhead [--model mlp] [--batch-size 32]
 
-Two copies of the model take steps in turn, one plain and one under `Worker`. Because the difference of two noisy times
-is imprecise, the time inside the worker's own code (the optimizer hooks and `iterate`) is also measured directly.
+Times are CPU time of the process. Two copies of the model take steps in turn, one plain and one under `Worker`. Because
+the difference of two noisy times is imprecise, the time inside the worker's own code (the optimizer hooks and
+`iterate`) is also measured directly.
 """
 
 import argparse
@@ -35,14 +36,14 @@ WARMUP_STEP_COUNT = 4
 
 
 def measure_seconds(function: Callable[[], object]) -> float:
-    start = time.perf_counter()
+    start = time.process_time()
     function()
-    return time.perf_counter() - start
+    return time.process_time() - start
 
 
 def add_timers(optimizer: torch.optim.Optimizer, times: list[float]) -> None:
     for register in (optimizer.register_step_pre_hook, optimizer.register_step_post_hook):
-        register(lambda *_: times.append(time.perf_counter()))
+        register(lambda *_: times.append(time.process_time()))
 
 
 def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor, step_count: int) -> dict[str, float]:

@@ -17,7 +17,7 @@ from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from tests.inspection.create_stored_run import ABSENT_WORKER, ATTACKER, create_model
 from tests.pytorch.training import create_batches, create_classifier
 
-FINAL_HASH = "a5f7b1d1fc7c3650b06438979a959947aebb66f76f97dd5bcd9235a4139ca194"
+FINAL_HASH = "2f73b507dfc4879fa6d8026da1b4eef35e132597884da76c38f518a3d276e3f6"
 
 
 @pytest.fixture
