@@ -97,7 +97,7 @@ def _create_fashion_problem(scenario: Scenario) -> Problem:
     torch.manual_seed(scenario.seed)
     module = nn.Sequential(nn.Linear(208, 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 10))
     shards = [(inputs[owners == worker], labels[owners == worker]) for worker in range(worker_count)]
-    return Problem(module, shards, sites, held_out, sites[held_out_owners], 0.01, 2e-4)
+    return Problem(module, shards, sites, held_out, sites[held_out_owners], 0.01, 5e-4)
 
 
 def _create_builtin_problem(scenario: Scenario) -> Problem:

@@ -16,13 +16,60 @@ def _vary(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
 # The best points of the grids in journal/recipe.md
 _MLP_BASELINE = _create_baseline(0.2, 1e-4)
 _CNN_BASELINE = _create_baseline(0.6, 5e-5)
+_SMALL_BASELINE = _create_baseline(0.1, 1e-4)
 _SMALL = {"worker_count": 64}
-_PLAIN = {"rule": "mean", "outer_rate": 1, "outer_momentum": 0, "drift_gain": 0, "pull": 1, "push": 0}
-_IID = {"worker_count": 8, "site_count": 1, "concentration": 1000, "local_steps": 16, "round_count": 4000}
+_SHORT = _SMALL | {"round_count": 100}
+_NO_OUTER_STEP = {"outer_rate": 1, "outer_momentum": 0}
+_NO_OFFSET = {"pull": 1, "push": 0}
+# Few workers, short periods and IID shards: the setting for which pull-push was proposed.
+_IID = {"worker_count": 8, "site_count": 1, "concentration": 1000, "local_steps": 16, "round_count": 3000}
+_ONLY_PULL_PUSH = _NO_OUTER_STEP | {"drift_gain": 0, "learning_rate": 0.1}
 
 SUITES = {
     "custom": {"pullpush": {}},
     "mixture": _compare("mixture", {}, _MLP_BASELINE),
     "long-tail": _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4)),
     "cnn": _compare("cnn", {"task": "cnn"}, _CNN_BASELINE),
+    "ingredients": _vary(
+        _SMALL,
+        {
+            "baseline": _SMALL_BASELINE,
+            "defaults": {},
+            "no pull-push": _NO_OFFSET,
+            "no drift correction": {"drift_gain": 0},
+            "no outer step": _NO_OUTER_STEP,
+            "no adjusted loss": {"adjustment_strength": 0},
+            "plain local SGD": _NO_OUTER_STEP
+            | _NO_OFFSET
+            | {"rule": "mean", "drift_gain": 0, "adjustment_strength": 0},
+        },
+    ),
+    "encodings": _vary(
+        _SMALL,
+        {"defaults": {}, "4-bit download": {"download_bits": 4}, "float32": {"upload_bits": 32, "download_bits": 32}},
+    ),
+    "skew": _vary(_SMALL, {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)}),
+    "short": _compare("100 rounds", _SHORT, _MLP_BASELINE)
+    | _compare("30 rounds", _SMALL | {"round_count": 30}, _MLP_BASELINE),
+    "16-workers": _compare("16 workers", {"worker_count": 16}, _SMALL_BASELINE),
+    "1000-workers": _compare("1,000 workers", {"worker_count": 1000, "round_count": 100}, _create_baseline(0.4, 1e-4)),
+    "adamw": _compare(
+        "AdamW",
+        _SHORT | {"optimizer": "adamw"},
+        _create_baseline(0.01, 0.03),
+        {"learning_rate": 0.003, "weight_decay": 0.02},
+    ),
+    "fashion": _compare("Fashion-MNIST", _SHORT | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
+    "push": _vary(_SMALL, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
+    "push-iid": _vary(
+        _IID | {"has_stragglers": False},
+        {
+            "baseline": _create_baseline(0.1, 1e-4),
+            "defaults": {},
+            "averaging": _ONLY_PULL_PUSH | _NO_OFFSET,
+            "pull 0.1, push 0": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0},
+            "pull 0.1, push 0.1": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0.1},
+            "pull 0.1, push 0.3": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0.3},
+        },
+    ),
 }
