@@ -5,7 +5,7 @@
 Under label skew, BatchNorm on batch statistics costs about 30 points on the `cnn` task, so the layers are frozen part of
 the way through the schedule. The freeze point, 0.2, had been tuned on that two-layer network. The first sign of trouble
 was a toy test that fell from 99% to 23% once frozen. The target model is a ResNet-50, so the next test was its depth:
-the same 53 BatchNorm layers at a sixteenth of the width or less, on Fashion-MNIST, 4 workers, 20 rounds of 75 steps, momentum
+its 16 bottleneck blocks at a sixteenth of the width or less, on Fashion-MNIST, 4 workers, 20 rounds of 75 steps, momentum
 SGD at 0.05 with a cosine. On a real local cluster it gave NaN in the first frozen round, and 82.1% with no freezing.
 
 ## A wrong guess

@@ -1,6 +1,7 @@
 """Ordinary training loops work unchanged under `Worker`."""
 
 import itertools
+import time
 
 import msgspec
 import psutil
@@ -212,3 +213,21 @@ def test_batch_norm_is_frozen_from_the_configured_progress_even_if_the_loop_call
     assert not torch.equal(middle["1.weight"], final["1.weight"])
     model(batch[0])
     assert model[1].num_batches_tracked == 7
+
+
+def test_slow_worker_contributes_partial_work_at_the_rates_of_the_schedule(tmp_path):
+    model, rates = create_classifier(), {}
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 3000)
+    options = {"rounds": 3, "local_steps": 1000, "min_local_steps": 2, "deadline_seconds": 0.2}
+    with start_cluster(tmp_path, model, **options) as cluster:
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
+            for batch in worker.iterate(create_batches(0)):
+                rates[1000 * worker.round.schedule_round + worker.step_count] = optimizer.param_groups[0]["lr"]
+                time.sleep(0.02)
+                take_step(model, optimizer, batch)
+                scheduler.step()
+        step_counts = [record.sealed[0].steps for record in read_records(cluster)]
+    assert all(2 <= count < 1000 for count in step_counts)
+    assert list(rates) == [1000 * index + step for index, count in enumerate(step_counts) for step in range(count)]
+    assert rates == pytest.approx({position: 0.01 * (1 - position / 3000) for position in rates})
