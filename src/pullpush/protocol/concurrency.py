@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import logging
+import random
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
@@ -18,6 +19,7 @@ TRANSIENT_ERRORS = (UnavailableError, RefusedError, IntegrityError)
 _Result = TypeVar("_Result")
 _Option = TypeVar("_Option")
 _logger = logging.getLogger(__name__)
+_jitter = random.SystemRandom()  # Forked workers would share a seeded generator.
 _background_tasks: set[asyncio.Task[Any]] = set()
 
 
@@ -102,11 +104,13 @@ async def maintain_tasks(
     async def repeat(name: str) -> None:
         delay = RETRY_SECONDS
         while True:
-            started = asyncio.get_running_loop().time()
-            with contextlib.suppress(*TRANSIENT_ERRORS):
+            try:
                 await run(name)
-            delay = RETRY_SECONDS if asyncio.get_running_loop().time() - started > 1 else min(1.5 * delay, 1.0)
-            await asyncio.sleep(delay)
+                delay = RETRY_SECONDS
+            except TRANSIENT_ERRORS as error:
+                # A timeout can mean that the server is swamped by handshakes, so it gets a longer backoff.
+                delay = min(2 * delay, 1.0) if not isinstance(error.__cause__, TimeoutError) else min(4 * delay, 5.0)
+            await asyncio.sleep(delay * _jitter.uniform(0.5, 1))
 
     tasks: dict[str, asyncio.Task[None]] = {}
     try:

@@ -1,6 +1,8 @@
 """The committed state of one round, and the bit-exact step from a round to the next."""
 
+import functools
 from collections.abc import Callable, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
@@ -10,16 +12,22 @@ from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.outer import apply_outer_step
 from pullpush.errors import IntegrityError
-from pullpush.protocol.layout import DTYPES, Array, Layout
+from pullpush.protocol.layout import DTYPES, MAX_TENSOR_COUNT, Array, Layout
 from pullpush.protocol.records import Commit, Manifest
+
+
+@functools.lru_cache(2 * MAX_TENSOR_COUNT)
+def _format_tensor_line(name: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+    return f"{name} {dtype.name} {list(shape)}\n".encode()
 
 
 def compute_model_hash(tensors: Mapping[str, Array]) -> str:
     """BLAKE3 over the tensors in name order: the line `name dtype [shape]`, then the little-endian bytes."""
     digest = blake3()
-    for name, array in sorted(tensors.items()):
-        digest.update(f"{name} {array.dtype.name} {list(array.shape)}\n".encode())
-        digest.update(array.reshape(-1).view(np.uint8).data)
+    for name in sorted(tensors):
+        array = tensors[name]
+        digest.update(_format_tensor_line(name, array.dtype, array.shape))
+        digest.update(array.tobytes() if array.nbytes < 2**16 else array.reshape(-1).view(np.uint8).data)
     return digest.hexdigest()
 
 
@@ -82,6 +90,8 @@ class ModelState:
         self.buffers = np.zeros(layout.buffer_size, np.uint8)
         self.constants = np.zeros(layout.constant_size, np.uint8)
         self.views = layout.get_views(self.parameters, self.buffers, self.constants)
+        declared = {spec.name: DTYPES[spec.dtype] for spec in layout.specs}
+        self._conversions = {name: dtype for name, dtype in declared.items() if self.views[name].dtype != dtype}
         self._update = np.empty(max(map(slicing.get_value_count, range(slicing.buffer_index))), np.float32)
 
     def load_tensors(self, tensors: Mapping[str, Array]) -> None:
@@ -93,8 +103,12 @@ class ModelState:
     def get_tensors(self) -> dict[str, Array]:
         """Returns the model in its declared dtypes. Tensors that need no conversion are views."""
         with np.errstate(over="ignore"):
-            specs = self.slicing.layout.specs
-            return {spec.name: self.views[spec.name].astype(DTYPES[spec.dtype], copy=False) for spec in specs}
+            return self.views | {name: self.views[name].astype(dtype) for name, dtype in self._conversions.items()}
+
+    def find_non_finite_parameter(self, tensors: Mapping[str, Array]) -> str | None:
+        """Returns the name of a parameter that holds NaN or infinity in `tensors`, the result of `get_tensors`."""
+        names = self._conversions if np.isfinite(self.parameters).all() else tensors
+        return next((name for name in names if not np.isfinite(tensors[name]).all()), None)
 
     def check_hash(self, commit: Commit) -> None:
         """Raises IntegrityError unless this is the model of `commit`."""

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from abc import ABC, abstractmethod
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TypeVar
 
@@ -21,6 +21,7 @@ from pullpush.protocol.transport import Transport
 RECORD_BATCH_SIZE = 256
 STATUS_TIMEOUT_SECONDS = 2.0
 READ_IDLE_SECONDS = 10.0
+_MAX_READS_PER_REPLICA = 8  # Each needs a connection, whose buffers stay allocated.
 _READ_AHEAD_BYTES = 64 * 2**20
 
 _Result = TypeVar("_Result")
@@ -134,6 +135,7 @@ class ReplicaSource(Source):
     def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
         self._transport, self._site, self._excluded = transport, site, excluded
         self._failed_at: dict[str, float] = {}
+        self._slots = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
         self.head: Record | None = None
         """The newest record known to be committed."""
 
@@ -151,9 +153,15 @@ class ReplicaSource(Source):
     async def fetch(self, path: str, body: bytes = b"", is_valid: Callable[[Bytes], bool] | None = None) -> Bytes:
         """Returns the first valid reply to a request."""
 
+        names = self.list_replicas()
+
         async def fetch_from(name: str) -> Bytes:
             try:
-                payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+                failed_at = self._failed_at.get(name)
+                async with self._slots[name]:
+                    if self._failed_at.get(name) != failed_at and name != names[-1]:
+                        raise UnavailableError(f"{name} failed while this read was queued")
+                    payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
                 if is_valid and not is_valid(payload):
                     raise IntegrityError(f"{path} from {name} does not match the committed record")
                 return payload
@@ -161,7 +169,7 @@ class ReplicaSource(Source):
                 self.record_failure(name)
                 raise
 
-        return await try_each(self.list_replicas(), fetch_from)
+        return await try_each(names, fetch_from)
 
     async def read_records(self, first: int, last: int) -> list[Record]:
         """A replica's newest record can be an abandoned one, so each batch must have a successor or end in `head`."""

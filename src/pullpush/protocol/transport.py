@@ -23,7 +23,7 @@ from pullpush.protocol.records import get_fixed_settings
 
 VERSION_HEADER = "Pullpush-Version"
 CONTRIBUTION_HEADER = "Pullpush-Contribution"
-CHUNK_SIZE = 128 * 1024
+CHUNK_SIZE = 256 * 1024
 MAX_MESSAGE_BYTES = 256 * 2**20
 CONNECT_TIMEOUT_SECONDS = 5.0
 TCP_TIMEOUT_SECONDS = 6
@@ -43,6 +43,8 @@ def _release_inherited_sockets() -> None:
     _open_sockets.clear()
 
 
+# uvloop reports a write that races with a connection reset as fatal; the request's own error handling covers it.
+logging.getLogger("asyncio").addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL"))
 os.register_at_fork(after_in_child=_release_inherited_sockets)
 
 
@@ -61,10 +63,10 @@ def _create_socket(address: tuple[Any, ...]) -> socket.socket:
     return connection
 
 
-async def iterate_chunks(payload: Bytes) -> AsyncIterator[memoryview]:
+async def iterate_chunks(payload: Bytes, size: int = CHUNK_SIZE) -> AsyncIterator[memoryview]:
     """Yields a payload in pieces, so that TLS never buffers a whole encrypted copy."""
-    for first in range(0, len(payload), CHUNK_SIZE):
-        yield payload[first : first + CHUNK_SIZE].data
+    for first in range(0, len(payload), size):
+        yield payload[first : first + size].data
 
 
 async def read_into(stream: aiohttp.StreamReader, output: Bytes) -> Bytes:

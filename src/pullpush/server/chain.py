@@ -5,13 +5,10 @@ import contextlib
 import logging
 from pathlib import Path
 
-import numpy as np
-
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import IntegrityError, RefusedError
 from pullpush.protocol.concurrency import Signal, start_task
 from pullpush.protocol.files import sync_directory, write_checked
-from pullpush.protocol.layout import Array, is_floating
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.model_state import ModelState, Slicing, compute_hash, compute_model_hash
 from pullpush.protocol.records import Commit, Record
@@ -141,7 +138,7 @@ class Chain:
         def derive() -> str:
             self._candidate.apply_aggregate(payloads, rate, momentum, parent=self._state)
             tensors = self._candidate.get_tensors()
-            if name := next((name for name, array in tensors.items() if not _is_finite(array)), None):
+            if name := self._candidate.find_non_finite_parameter(tensors):
                 raise RefusedError("diverged", f"tensor {name!r} would hold NaN or infinity")
             return compute_model_hash(tensors)
 
@@ -196,7 +193,3 @@ def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:
     """Stores `state` as the snapshot of `commit`."""
     for index in state.slicing.list_stored_parts(commit.round):
         store.write_snapshot_part(commit, index, state.get_snapshot_part(commit.round, index))
-
-
-def _is_finite(array: Array) -> bool:
-    return not is_floating(array) or bool(np.isfinite(array).all())

@@ -42,9 +42,6 @@ def run_server(config: Config, name: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
 
-    # uvloop reports a write that races with a connection reset as fatal; the request's own error handling covers it.
-    logging.getLogger("asyncio").addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL"))
-
     async def serve() -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
         await _SERVICES[config.servers[name].role](config, name).serve()

@@ -18,7 +18,7 @@ from pullpush.protocol.messages import PrepareReply, ReplicaStatus
 from pullpush.protocol.model_file import load_model
 from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, get_fixed_settings
-from pullpush.protocol.sources import ReplicaSource, get_blob_path
+from pullpush.protocol.sources import ReplicaSource, get_blob_path, get_head_round
 from pullpush.server.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.commit_log import CommitLog, DeposedError
 from pullpush.server.placement import choose_slice_count
@@ -83,6 +83,13 @@ async def recover_run(
             if not (status and status.is_ready)
         )
         raise UnavailableError(f"waiting for a majority of replicas: {'; '.join(problems)}")
+    is_rolled_back = any(get_head_round(status) > (logged.round if logged else -1) for status in statuses)
+    if is_rolled_back and not has_majority([status for status in statuses if status.head]):
+        # An empty replica cannot vouch that no later round was exposed.
+        replies = await source.read_statuses()
+        statuses = [status for status in replies.values() if status]
+        if len(statuses) < len(replies):
+            raise UnavailableError("the commit log is behind and a replica is empty; waiting for every replica")
     # Of two records of one round, a majority's may have been exposed, so it goes before the log's.
     heads = [status.head for status in statuses if status.head]
     candidates = [*(each for each in heads if heads.count(each) >= config.replica_majority), logged, *heads]

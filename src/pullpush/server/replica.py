@@ -43,6 +43,7 @@ class Replica(Service):
         self._chain = Chain(self._store, self._peers)
         self._log = open_commit_log(self)
         self._is_ready = False
+        self._abandoned_round = -1
         self._problem: str | None = "starting"
         self._damage: str | None = None
         self.add_route("status", self._handle_status, READER_ROLES)
@@ -99,6 +100,7 @@ class Replica(Service):
         else:
             is_rolled_back = any(head and (logged is None or logged.round < head.round) for head in heads)
             if is_rolled_back and chain.head is None and not all(statuses):
+                self._is_ready = False
                 raise UnavailableError("this disk is empty and the commit log is behind; waiting for every replica")
             heads.insert(0, logged)
         target = max(filter(None, heads), key=lambda record: record.round, default=None)
@@ -127,8 +129,9 @@ class Replica(Service):
                 )
         if any(record != head and others.count(record) >= self.config.replica_majority for record in others):
             self._is_ready = False
-            if head.round == 0:
-                raise IntegrityError(f"{self._store.directory} belongs to another run; move it away")
+            if head.round == 0 or head.round == self._abandoned_round - 1:  # Only one record can be an orphan.
+                raise IntegrityError(f"{self._store.directory} holds another history than its peers; move it away")
+            self._abandoned_round = head.round
             await self._change_chain(self._chain.abandon_head)
 
     async def _scrub(self) -> None:

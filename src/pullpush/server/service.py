@@ -34,6 +34,8 @@ from pullpush.protocol.transport import (
 SERVER_ROLES = ("coordinator", "aggregator", "replica")
 READER_ROLES = (*SERVER_ROLES, "operator")
 MAX_REQUESTS_PER_WORKER = 64
+WORKER_BUFFER_SIZE = CHUNK_SIZE // 4
+"""The TLS layer keeps each connection's buffers at their peak size, by default over 1 MB, and workers are many."""
 
 _Message = TypeVar("_Message")
 _logger = logging.getLogger(__name__)
@@ -67,7 +69,7 @@ class Call:
         """Answers with a binary body, and returns once it is sent."""
         response = web.StreamResponse(headers={"Content-Length": str(len(payload))})
         await response.prepare(self.request)
-        async for chunk in iterate_chunks(payload):
+        async for chunk in iterate_chunks(payload, CHUNK_SIZE // 2 if self.peer.role == "worker" else CHUNK_SIZE):
             await response.write(chunk)
         return response
 
@@ -143,11 +145,11 @@ class Service(ABC):
         certificate = request.get_extra_info("peercert")
         if not certificate:  # The connection has already closed.
             return web.Response(status=400)
-        # The TLS layer keeps every connection's buffers at their peak size, by default over 1 MB.
-        transport: Any = request.transport
-        transport.set_write_buffer_limits(CHUNK_SIZE // 2)
-        transport.set_read_buffer_limits(CHUNK_SIZE // 2)
         peer = Identity(*certificate["subject"][0][0][1].split(":"))
+        if peer.role == "worker":
+            transport: Any = request.transport
+            transport.set_write_buffer_limits(WORKER_BUFFER_SIZE)
+            transport.set_read_buffer_limits(WORKER_BUFFER_SIZE)
         route, *arguments = request.path[1:].split("/")
         handler, roles = self._routes.get(route, (None, ()))
         self._request_counts[peer] += 1
