@@ -14,22 +14,23 @@ from pullpush.errors import ConfigError
 from tests.faults import marks
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import Sent
+from tests.faults.history import Answered, Sent
 from tests.faults.instruments import POINTS
 from tests.faults.proxy import Proxy
 
 
-def test_large_model_commits_with_default_settings(tmp_path):
-    """100 MB. Set the variable to 560000000 for a model above 2 GiB, which needs about 70 GB of memory."""
+def test_large_model_commits_with_default_limits(tmp_path):
+    """100 MB, on as few processes as possible. Set the variable to 560000000 for a model above 2 GiB."""
     parameter_count = int(os.environ.get("PULLPUSH_TEST_PARAMETER_COUNT", 25_000_000))
-    with FaultCluster(
-        tmp_path, workers_per_site=1, parameter_count=parameter_count, is_uniform=True, rounds=1
-    ) as cluster:
-        cluster.start(*cluster.processes)
+    options = {"workers_per_site": 1, "aggregator_count": 1, "quorum": 1, "rounds": 1, "is_uniform": True}
+    with FaultCluster(tmp_path, parameter_count=parameter_count, **options) as cluster:
+        cluster.start(*cluster.get_names("etcd", "aggregator"), "replica-0", "replica-1", "coordinator-0", "worker-0")
+        cluster.wait_until(lambda: cluster.head_round >= 0, "round 0 is committed")
+        cluster.wait_for_event(Answered, lambda event: event.is_included, "round 1 is committed")
         cluster.wait_for_run_end()
         evidence = cluster.collect_evidence()
     assert evidence.head_round == 1
-    assert find_violations(evidence) == {}
+    assert find_violations(evidence) == {"check_coverage": ["0 readers read the head; at least 2 are needed"]}
 
 
 def test_worker_contributes_through_a_proxy_that_cuts_idle_connections(tmp_path):

@@ -1,0 +1,73 @@
+# A checker that does not trust the servers
+
+## Problem
+
+P1 to P4 are claims about what happened in a run, and the obvious evidence for them is the commit record. But the
+record is the leader's own account: a leader that summed a late update, or summed different sets in different slices,
+would write a perfect contributor list. The recorder and the checker were therefore written from the promises and the
+user docs alone, and committed before the servers' code was read. The fault points and the broken servers came after.
+
+## Seeing inside an average
+
+| Option | Verdict |
+|---|---|
+| Recompute the aggregate from the recorded updates | Needs the secret sketch, the filter and both codecs: a second implementation that shares the first one's mistakes. Not built. |
+| One coordinate per worker | Shows who is in, not which of a worker's updates. In a shared 8-bit block, a small weight rounds to zero. Not built. |
+| A quantization block per worker, with a 32-bit mark in its signs | Chosen. A block has its own scale, so a mark survives 4 bits up, any weight and 8 bits down, and zero stays exactly zero. |
+
+Two additions make it see more. The magnitudes vary, so 4-bit encoding leaves a residual of up to 1/14, and the blocks
+rotate over four rounds: a residual of refused work would stand alone in a block that must be zero. The detection
+threshold is 1e-3 of an equal share; what legitimately remains after four rounds is about 14^-4 = 3e-5 (computed).
+And there are 16 copies, so that slices summed over different sets disagree. The cost is 16,384 parameters per worker.
+
+The disk parser and the replay reproduced every model hash at the first try, which also tests docs/storage.md.
+
+## Injecting faults
+
+- **Namespaces, not proxies, for partitions.** A proxy acknowledges TCP itself, which hides exactly the timeouts that
+  turned out to matter (bug 6), and it cannot tell which etcd peer is calling. Namespaces need user namespaces, which
+  CI machines often forbid, so only the long suite uses them. The kernel at hand had no netem: loss is a filter on four
+  bits of the IP identification, and delay is a token bucket's queue.
+- **Power loss.** A wrapper around fsync and rename sets one permission bit when a file's content is durable and
+  another when its name is. The bits follow the inode through renames and the copies that make an old disk, so no
+  journal is needed. With fsync removed, every round is lost, as it should be.
+- **Forking.** Importing a server takes 1.8 s and a cluster has 28 processes: the first 50-round run used 95 CPU
+  seconds. Processes now fork from a preloaded one. The soak uses the real entry points, since it measures memory.
+- **Points.** A process stops itself with SIGSTOP at an armed point; the test then resumes it, kills it or cuts its
+  power. So one mechanism gives all three faults.
+- **No fencing.** Removing the log's compare-and-swap is not enough by the code's own logic, since a replica refuses a
+  second record of a round. The broken server removes both.
+
+## Bugs found
+
+Each has a test in `tests/faults/test_regressions.py`, except 6 and 7, which the benchmarks show.
+
+| | Found by | Symptom | Cause |
+|---|---|---|---|
+| 1 | Long suite, 29 times in 1,147 faults | A worker paused across two commits was told `late`, though its update was in the model. | It learned only the head's sealed set. |
+| 2 | Reading the code, then a schedule | A restarted worker was told that an update it never uploaded was included, and kept that update's offset and residual. | The announcement had a bit per worker, not per contribution. |
+| 3 | Reading the code, then a schedule | With all replicas down, a reader on the same machine saw a round whose record was on one disk. | It took the newest record of any directory. |
+| 4 | Reading the code, then a schedule | After a reset of the log, a replica kept an abandoned record for good. | Resent payloads gave the same model hash, and records were chained by that hash alone. |
+| 5 | Long suite, seeds 13 and 18 | A replica that was paused for four rounds took no part in the next 165; losing another then added 4 s. | Its queued calls each waited 3 s for an attempt that was gone, which made the next ones late too. |
+| 6 | Long suite, seed 21 | With one site link cut, every round took 5 to 8 s longer and lost a site's workers. | The placement that avoids the link was forgotten at each commit. |
+| 7 | Soak | Replicas grew by 18 to 32%, and later to 367 MiB and 278 descriptors. | Bursts of reads ratcheted up the pooled connections and the threads, each with its own malloc arena. |
+| 8 | Code review | A fork: a wiped replica, a stale one and a reset log formed a majority and committed a round again. | An empty replica trusted a log that was behind. |
+| 9 | The test for 8, in another start order | The same fork, after the fix. | A wiped replica that started before any peer saw nothing newer than the empty log, and stayed ready. |
+| 10 | Code review | The run stalled when a record returned after the log was reset. | The replicas adopted it, and the leader kept proposing on its old head. |
+| 11 | Code review | A replica stored a record without its aggregate. | The derived candidate stayed valid after its write failed. |
+| 12 | Code review | A worker with NaN in one slice waited instead of starting again. | A later slice's reply replaced the refusal. |
+
+Random faults found what needs one fault and unlucky timing (1, 5, 6). They never found a fork, which needs three
+losses in a particular order; those came from reading, and the checker then confirmed them without any change.
+
+## Where the suite itself was wrong
+
+- Its first table had only each fault's slowest round, so bug 6 looked like one round of 8 s, inside the target. It now
+  also counts the slow rounds.
+- Comparing model hashes could not see bug 4. Attempts are now compared too.
+- Seed 38 reported an etcd member that exited on a failing disk while the others had no quorum. That is by design, and
+  the supervisor restarts it; the harness had none. It now restarts a member only while that member's disk is broken.
+- In seed 15 a paused replica was ended by a SIGHUP. Neither the product nor the suite sends one; the machine was
+  shared, and the sender was not identified.
+- The point after a worker's upload was first named `delivered`, but is reached only after the commit. A test that
+  relied on the name passed on the buggy code.
