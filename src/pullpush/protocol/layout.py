@@ -52,9 +52,14 @@ class TensorSpec(Struct, frozen=True, omit_defaults=True):
 def describe_arrays(arrays: Mapping[str, Array]) -> tuple[TensorSpec, ...]:
     """Returns specs in which floating-point arrays are parameters and all others are buffers."""
     return tuple(
-        TensorSpec(name, array.dtype.name, array.shape, "parameter" if array.dtype.name in _FLOAT_DTYPES else "buffer")
+        TensorSpec(name, array.dtype.name, array.shape, "parameter" if is_floating(array) else "buffer")
         for name, array in arrays.items()
     )
+
+
+def is_floating(array: Array) -> bool:
+    """Returns whether `array` has one of the supported floating-point dtypes."""
+    return array.dtype.name in _FLOAT_DTYPES
 
 
 class Layout:
