@@ -38,6 +38,14 @@ SUITES = {
     ),
     "16-workers": _vary({"worker_count": 16}, _COST | {"shift-constant 0.13": _attack("shift-constant", 0.13)}),
     "long-tail": _vary(_LONG_TAIL | _SMALL, _COST),
+    "largest-shards": _vary(
+        _LONG_TAIL | _SHORT,
+        _COST
+        | {
+            "absent": _attack("absent", has_largest_shards=True),
+            "ipm 0.5": _attack("ipm", 0.5, has_largest_shards=True),
+        },
+    ),
     "long-tail-16-workers": _vary(_LONG_TAIL | {"worker_count": 16}, _COST),
     "catalog": _vary(
         _SHORT,

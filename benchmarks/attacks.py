@@ -23,7 +23,7 @@ from benchmarks.accuracy import HELD_OUT_SEEDS, read_results, select_results
 from benchmarks.attack_suites import SUITES
 from benchmarks.colluding_attacks import AttackOptions, ColludingAttack, measure_backdoor_success
 from benchmarks.simulation.cluster import Simulation
-from benchmarks.simulation.problem import Scenario
+from benchmarks.simulation.problem import Scenario, create_problem
 from pullpush.algorithm.settings import AlgorithmSettings
 
 RESULTS_PATH = Path(__file__).parent / "results" / "attacks.jsonl"
@@ -54,7 +54,8 @@ def run_attack(options: dict) -> dict:
     started, scenario = time.process_time(), Scenario(**_select_fields(options, Scenario))
     attack_fields = _select_fields(options, AttackOptions)
     settings = {name: options[name] for name in options.keys() - vars(scenario).keys() - attack_fields.keys()}
-    attack = ColludingAttack(AttackOptions(**attack_fields), scenario.worker_count)
+    shard_sizes = [len(labels) for _, labels in create_problem(scenario).shards]
+    attack = ColludingAttack(AttackOptions(**attack_fields), scenario.worker_count, shard_sizes)
     simulation = _RecordingSimulation(scenario, msgspec.convert(settings, AlgorithmSettings), attack)
     scores = {name: score for name, score in simulation.run().items() if name not in ("spreads", "offsets")}
     if "diverged_round" not in scores:

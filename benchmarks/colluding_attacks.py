@@ -1,5 +1,6 @@
 """Attacks by colluding workers that read every honest update, for the simulator in benchmarks/simulation."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -46,6 +47,8 @@ class AttackOptions:
     attacker_fraction: float = 0.1
     is_spread_out: bool = False
     """Attackers are evenly spaced over all sites, rather than in the first site."""
+    has_largest_shards: bool = False
+    """Attackers are the workers with the most data, wherever they are."""
     is_camouflaged: bool = False
     """A shift is added to each attacker's own honest update, rather than to the honest mean."""
     start_progress: float = 0.0
@@ -97,12 +100,14 @@ def _get_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
 class ColludingAttack(Attack):
     """Runs one of ALL_ATTACKS."""
 
-    def __init__(self, options: AttackOptions, worker_count: int) -> None:
+    def __init__(self, options: AttackOptions, worker_count: int, shard_sizes: Sequence[int] = ()) -> None:
         if options.attack not in ALL_ATTACKS:
             raise ValueError(f"unknown attack {options.attack!r}; expected one of: {', '.join(ALL_ATTACKS)}")
         self._options, self._generator = options, np.random.default_rng(0)
         count = 0 if options.attack == "none" else int(options.attacker_fraction * worker_count)
         self.attackers = np.arange(count) * (worker_count // max(count, 1) if options.is_spread_out else 1)
+        if options.has_largest_shards:
+            self.attackers = np.sort(np.argsort(shard_sizes)[worker_count - count :])
         self._honest_workers = np.setdiff1d(np.arange(worker_count), self.attackers)
         self.strengths: list[float] = []
         """Of each shift sent so far."""

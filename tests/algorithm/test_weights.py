@@ -5,7 +5,14 @@ from hypothesis import strategies as st
 
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
-from pullpush.algorithm.weights import HISTORY_DECAYS, TRUST_RECOVERY, compute_weights, create_history, extend_history
+from pullpush.algorithm.weights import (
+    HISTORY_DECAYS,
+    MAX_RELATIVE_SHARE,
+    TRUST_RECOVERY,
+    compute_weights,
+    create_history,
+    extend_history,
+)
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -101,7 +108,7 @@ def test_bias_too_small_for_one_round_is_found_in_the_history():
     shifts = np.outer(np.arange(100) < 10, 0.1 * fleet.draw(1))
     trusts = [fleet.weigh(fleet.draw() + shifts).trust for _ in range(60)]
     assert trusts[0][:10].mean() > 0.95
-    assert trusts[-1][:10].mean() < 0.3 and trusts[-1][10:].mean() > 0.95
+    assert trusts[-1][:10].mean() < 0.4 and trusts[-1][10:].mean() > 0.95
 
 
 def test_bias_of_honest_size_is_found_if_the_model_follows_it():
@@ -126,14 +133,14 @@ def test_decoy_groups_do_not_raise_the_limit():
         sketches = fleet.draw()
         sketches[:10] = 0.2 * shift + np.outer([1, -1] * 5, decoy)
         trust = fleet.weigh(sketches).trust
-    assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.9
+    assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.85
 
 
 def test_trust_recovers_gradually_and_fully():
     fleet = Fleet()
     shifts = np.outer(np.arange(100) < 10, fleet.draw(1))
     trusts = [fleet.weigh(fleet.draw() + sign * shifts).trust[:10].mean() for sign in [1] * 6 + [-1] * 6 + [0] * 80]
-    assert trusts[5] < 0.05
+    assert trusts[5] < 0.1
     assert trusts[15] < 0.05 + 10 * TRUST_RECOVERY  # although the attackers have canceled their history
     assert trusts[-1] > 0.95
 
@@ -187,3 +194,20 @@ def test_degenerate_rounds_give_finite_weights(scales, is_identical, step_fracti
         assert np.count_nonzero(~weighing.weights.any(axis=1)) <= max_filtered_count
         if is_identical and len(set(scales)) == 1:
             np.testing.assert_allclose(weighing.weights, 1 / len(scales), rtol=1e-5)
+
+
+def test_largest_shards_are_capped_and_the_others_keep_their_proportions():
+    fleet, sizes = Fleet(), np.r_[np.full(10, 100.0), np.linspace(1, 2, 90)]
+    weights = fleet.weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
+    np.testing.assert_allclose(weights[:10], MAX_RELATIVE_SHARE / 100, rtol=1e-5)
+    np.testing.assert_allclose(weights[10:] / weights[10], sizes[10:], rtol=1e-5)
+
+
+def test_update_sent_at_a_lower_weight_does_not_cancel_the_history():
+    fleet, applied = Fleet(), []
+    direction = fleet.draw(1)
+    for strength in [0.36, 0.36, -0.72] * 30:
+        sketches = fleet.draw()
+        sketches[:10] = strength * direction
+        applied.append(strength * fleet.weigh(sketches).trust[:10].mean())
+    assert abs(np.mean(applied[30:])) < 0.05

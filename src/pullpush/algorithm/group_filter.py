@@ -47,8 +47,8 @@ def _find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats,
     return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
-def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles, group_size: int) -> Doubles:
-    """Returns `trust`, lowered for the members of every group of `group_size` rows whose bias exceeds a limit.
+def filter_groups(rows: Floats, displacement_projections: Floats, group_size: int) -> Doubles:
+    """Returns each row's trust: below 1 for the members of every group of `group_size` rows whose bias exceeds a limit.
 
     `rows` are sums of deviations, in units of the median deviation. `displacement_projections[row, k]` is a row's
     component along displacement k of the model, which has a much lower limit: the other workers resist an honest bias,
@@ -57,7 +57,7 @@ def filter_groups(rows: Floats, displacement_projections: Floats, trust: Doubles
     """
     # In a small fleet, the model also follows a single honest worker that holds a class alone.
     projection_limit = PROJECTION_LIMIT * (1 + group_size**-2)
-    gram = rows @ rows.T
+    trust, gram = np.ones(len(rows)), rows @ rows.T
     gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
     for _ in range(_MAX_PASS_COUNT):
         if len(trust) - trust.sum() > 2 * group_size:

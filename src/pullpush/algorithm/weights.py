@@ -17,13 +17,15 @@ TENSOR_CLIP_FACTOR = 2.0
 """Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
+MAX_RELATIVE_SHARE = 2.0
+"""Limit of a shard's weight, as a multiple of the mean weight, since the attackers may hold the largest shards."""
 HISTORY_DECAYS = (0.98, 0.8)
 """Per round. The first matches the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
 """Per round. `filter_groups` requires the first to be 1."""
 TRUST_RECOVERY = 0.02
 """Per round. If trust came back at once, a worker could cancel its history in the rounds in which it has no weight."""
-TRUST_SLACK = 1.5
+TRUST_SLACK = 1.2
 """Later rounds start from this multiple of a round's trust, so small penalties do not carry over."""
 MIN_TRUST = 0.02
 """Below this, a contribution gets no weight at all."""
@@ -81,15 +83,25 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
+def _cap_sizes(shard_sizes: Doubles) -> Doubles:
+    """Returns the sizes under the largest cap that is at most MAX_RELATIVE_SHARE times their capped mean."""
+    descending = np.sort(shard_sizes)[::-1]
+    # With the k largest capped, cap = MAX_RELATIVE_SHARE * (k * cap + sum of the others) / n.
+    counts = np.arange(np.ceil(len(descending) / MAX_RELATIVE_SHARE), dtype=np.int64)
+    remainders = np.cumsum(descending[::-1])[::-1][counts]
+    capped: Doubles = np.minimum(shard_sizes, (remainders / (len(descending) / MAX_RELATIVE_SHARE - counts)).min())
+    return capped
+
+
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> Floats:
     """Returns each sketch minus its expected value, in units of the median distance between the two.
 
     A worker with fewer steps than the median may cover any part of the mean update between its share of the steps and
     all of it. A false claim of fewer steps thus permits only a shorter update.
     """
     fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1)
-    is_complete = fractions == fractions.max()
-    mean = is_complete @ sketches / is_complete.sum()
+    shares = trust * (fractions == fractions.max())
+    mean = shares @ sketches / shares.sum()
     coverage = np.clip(sketches @ mean / (mean @ mean or 1.0), fractions, 1)
     deviations = np.outer(coverage.mean() - coverage, mean)
     deviations += sketches
@@ -99,26 +111,23 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles) -> Floats:
     return deviations.astype(np.float32)
 
 
-def _filter(deviations: Floats, shard_sizes: Doubles, displacements: Floats, rows: Floats, group_size: int) -> Doubles:
+def _filter(
+    sketches: Doubles, step_fractions: Doubles, displacements: Floats, rows: Floats, group_size: int
+) -> Doubles:
     """Returns each contribution's trust, and adds this round to its history `rows` in place."""
-    directions = displacements / (np.linalg.norm(displacements.astype(np.float64), axis=1, keepdims=True) + 1e-100)
-    # The model also follows an honest worker whose shard gives it a large weight.
-    discounts = np.sqrt(np.maximum(shard_sizes / shard_sizes.mean(), 1))[:, None]
-    sums = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)
-    trust: Doubles = np.ones(len(rows))
-    for total in sums:
-        total += deviations
-        projections = total @ directions.T.astype(np.float32) / discounts.astype(np.float32)
-        trust = filter_groups(total, projections, trust, group_size)
-    trust = filter_groups(deviations, deviations[:, :0], trust, group_size)
-
     ceiling: Doubles = np.minimum(1 - rows[:, -1] + TRUST_RECOVERY, 1)
+    deviations = _compute_deviations(sketches, step_fractions, ceiling)
+    directions = displacements / (np.linalg.norm(displacements.astype(np.float64), axis=1, keepdims=True) + 1e-100)
+    trust = filter_groups(deviations, deviations[:, :0], group_size)
+    # From the shortest memory to the longest, each sum takes what the tests before it let through. Otherwise a worker
+    # could cancel its sum with updates that the model receives at a lower weight.
+    for total in reversed(np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)):
+        shares = np.minimum(trust, ceiling).astype(np.float32)
+        deviations -= shares @ deviations / shares.sum()
+        total += trust.astype(np.float32)[:, None] * deviations
+        trust *= filter_groups(total, total @ directions.T.astype(np.float32), group_size)
     rows[:, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
-    trust = np.minimum(trust, ceiling)
-    center = (trust / trust.sum()).astype(np.float32) @ deviations
-    for total in sums:
-        total -= center
-    return trust
+    return np.minimum(trust, ceiling, out=trust)
 
 
 def compute_weights(
@@ -147,10 +156,11 @@ def compute_weights(
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
+            shard_sizes = _cap_sizes(shard_sizes)
             # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
             history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
-            trust = _filter(_compute_deviations(sketches, step_fractions), shard_sizes, displacements, rows, group_size)
+            trust = _filter(sketches, step_fractions, displacements, rows, group_size)
             history[_DISPLACEMENT_ROW_COUNT + workers] = rows
         lowest = np.argsort(trust * factors, kind="stable")[: np.clip(max_filtered_count, 0, minority_count)]
         trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
