@@ -36,6 +36,8 @@ LINK_TIMEOUT_SECONDS = 0.7
 """How long a new leader waits for all aggregators before it places the slices on those that answered."""
 REDUCE_TIMEOUT_SECONDS = 60.0
 EXCLUSION_SECONDS = 15.0
+PIN_SECONDS = 300.0
+"""How long owners stay in the leader's site after a failed exchange, which may mean a cut between two other sites."""
 PAUSE_SECONDS = 3.0
 """A wait this much longer than planned is reported as a pause."""
 
@@ -65,6 +67,7 @@ class Leader:
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
+        self._pinned_until = 0.0
         self._is_finished = self._is_placed = False
         self._open_round()
 
@@ -154,8 +157,8 @@ class Leader:
 
     def _update_placement(self) -> None:
         if self._is_placed:
-            # After a failed exchange, owners move to the one site that is known to reach every aggregator.
-            owner_site = self._service.spec.site if self._failure_count else None
+            # The leader's site is the only one that is known to reach every live aggregator.
+            owner_site = self._service.spec.site if time.monotonic() < self._pinned_until else None
             placement = place_slices(
                 self._config, self.run.slicing, self._links.live, self._round.placement, owner_site
             )
@@ -262,6 +265,7 @@ class Leader:
             try:
                 await self._service.transport.call(name, "/reduce", plan, bool, idle_seconds=REDUCE_TIMEOUT_SECONDS)
             except TRANSIENT_ERRORS:
+                self._pinned_until = time.monotonic() + PIN_SECONDS
                 self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
                 raise
 
