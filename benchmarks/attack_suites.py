@@ -24,7 +24,7 @@ SUITES = {
     | {"shift-constant 0.07": _attack("shift-constant", 0.07), "shift-evasive 0.085": _attack("shift-evasive", 0.085)},
     "headline-cost": _COST,
     "1000-workers": _vary(
-        {"worker_count": 1000, "round_count": 50}, _COST | {"shift-constant 0.08": _attack("shift-constant", 0.08)}
+        {"worker_count": 1000, "round_count": 20}, _COST | {"shift-constant 0.08": _attack("shift-constant", 0.08)}
     ),
     "64-workers": _vary(
         _SMALL,

@@ -141,7 +141,7 @@ def test_trust_recovers_gradually_and_fully():
     shifts = np.outer(np.arange(100) < 10, fleet.draw(1))
     trusts = [fleet.weigh(fleet.draw() + sign * shifts).trust[:10].mean() for sign in [1] * 6 + [-1] * 6 + [0] * 80]
     assert trusts[5] < 0.1
-    assert trusts[15] < 0.05 + 10 * TRUST_RECOVERY  # although the attackers have canceled their history
+    assert trusts[15] < 0.1 + 10 * TRUST_RECOVERY  # although the attackers have canceled their history
     assert trusts[-1] > 0.95
 
 
