@@ -96,13 +96,39 @@ A projection limit of 4 let the constant direction cost 2.2, and 4.5 saved nothi
   (4% against 59% with `mean`; 1.6 points overall). Up to twice the limit, the weight is now 1 / ratio: 42%, 0.7 points.
   The rest came from the projection limit, since one of 16 workers really does lead the model (59% without it), so that
   limit is doubled for f = 1. The same softening for projections helped little (47%) and let an attack cost 2.3.
-- The margin widens to two standard deviations of the honest biases, estimated from their lower half, and projections
-  are discounted for shards larger than the mean. Both went in with other changes; their own gain was not measured.
+- The margin widens to two standard deviations of the honest biases, estimated from their lower half. This went in with
+  other changes; its own gain was not measured.
 - A slow worker's shorter update counts as a bias when the mean update dominates the spread, as in fine-tuning. Its
   claimed step count now excuses that and nothing else. Only a unit test covers this regime.
 
 With 44% of the honest workers missing each round at random, and the attackers never, the constant direction cost 3.4
 points. Absent workers' histories now decay too, so that the history is a sum over time rather than over appearances.
+
+On held-out seeds at 256 x 300, this version lost 1.0 points to the constant direction and 1.8 to the evasive attack.
+
+## Step 5: attacks by a reader of the code
+
+These are in `benchmarks/independent_attacks.py`, written by a model that had not written the rule. Runs are 64 x 100.
+
+- **Weight modulation, 5.1 points.** Step 3 let trust dip to 2/3 for a round with no carry-over, and step 4 made that
+  dip easy to hit. Two pushes and one larger, down-weighted reversal cancel in the history but not in the model. The
+  tests now run from the shortest memory to the longest, each history sums what the earlier tests let through, and the
+  free dip is to 5/6. The same attack then costs 1.3. A dip caused by the longest history's own test remains usable.
+- **Filtered attackers skewed the reference update**, which gave slow honest workers a false bias. It is now weighted by trust.
+- **Attackers with the largest shards, 16 points.** On the long-tail task, 6 of 64 workers hold 37% of the data. We had
+  even loosened the projection limit for large shards, to spare honest ones. That is gone, and shares are capped:
+
+| Cap, times the mean share | No attack, against `mean`, by seed | Worst class, by seed | Points lost to the worst attack tried |
+|---|---|---|---|
+| 3 | +0.5, 0.0 | 0, -1 | 7.5 |
+| **2** | 0.0, -0.7, 0.0 | -14, -15, +10 | 4.8 |
+| 2, histories scaled by the root of the share | +0.1, -1.6 | -10, -26 | 3.5 |
+| 2, histories scaled by the share | 0.0, -2.1 | -16, -27 | 3.5 |
+| 1.5 | +0.1, -1.5 | -17, -23 | 3.2 |
+| 1.2 | -0.3, -2.3 | -14, -31 | 2.8 |
+
+Those workers' mere absence costs 1.9, so no cap reaches 2 points. The largest shards also hold most of some classes,
+so every cap costs those classes. We took the tightest cap whose mean cost with no attack is under 0.5.
 
 ## Mistakes
 
