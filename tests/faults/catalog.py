@@ -190,6 +190,7 @@ def _restore_old_disks(role, count, cluster, generator):
     for directory in directories:
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)
+    cluster.supervised.update(names if role == "etcd" else [])
     cluster.start(*names)
     yield " ".join(names)
 

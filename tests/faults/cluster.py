@@ -81,7 +81,7 @@ class FaultCluster:
         self.damaged_files = {}
         """The original content of each file that a replica has yet to repair."""
         self.supervised = set()
-        """etcd members with a broken disk. They exit while the others have no quorum, and must then be restarted."""
+        """etcd members with a broken or old disk. They exit if they reach no quorum, and must then be restarted."""
         self._history, self._started = HistoryReader(config.resolve_path("history")), set()
 
     def __enter__(self):
