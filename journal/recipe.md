@@ -1,0 +1,104 @@
+# The recipe: outer step, drift correction and adjusted loss
+
+All figures are single-process simulations on tuning seeds (0 to 4). Unless a line says otherwise: the mixture task,
+64 workers, 300 rounds, H = 500, Dirichlet 0.1, rule `mean`, seed 0, one run. The held-out results are in docs/accuracy.md.
+
+## Problem
+
+The starting recipe was 1.2 points behind tuned every-step synchronization at 256 workers; the promise is 1.0.
+
+**The search did not find a better recipe.** About 250 runs lie on a plateau about a point behind the baseline. A run's
+noise is about 0.2 points at 300 rounds and 0.35 at 100, which is as large as most effects below.
+
+## What changed
+
+| Change | Gain by itself |
+|---|---|
+| Outer rate 1.3, in place of 1.0 without the adjusted loss and 1.5 with it | One value for both. Nesterov at momentum m is stable only below a rate of 2 (1 + m) / (1 + 2 m) = 1.36 in a direction where workers converge within a round. That explains why 1.5 without the adjusted loss sat at 70% for most of a run. |
+| Momentum at most 1 - 1 / sqrt(rounds) | +5.0 at 10 rounds, +1.9 at 30 (table below) |
+| The last round is a plain average | On a quadratic that workers solve in a round, 10 rounds ended 10% off the optimum, and now end on it. Not measured by itself on a task. |
+| Frozen BatchNorm | +30 on the CNN: batch-norm.md |
+
+| Momentum (drift 0.15 / 0.98) | 0.5 | 0.7 | 0.8 | 0.9 |
+|---|---|---|---|---|
+| mixture, 10 rounds | 70.3 | **71.5** | 70.7 | 66.5 |
+| long-tail, 10 rounds | 74.4 | **75.6** | 74.7 | 71.5 |
+| mixture, 30 rounds | 80.3 | 81.7 | **81.9** | 80.1 |
+| long-tail, 30 rounds | 82.9 | 84.3 | **84.6** | 82.5 |
+| mixture, 100 rounds, two seeds | | | 86.7 | **86.9** |
+
+## What did not help
+
+The reference is 88.9 (three runs: 88.88, 88.88, 88.91) and the baseline 89.7 to 89.8.
+
+| Idea | Why it might have worked | Result |
+|---|---|---|
+| Heavy ball at rate 3 to 3.2 | stable up to 3.8, so 2.4 times the step | 89.1; at 256 workers +0.34 and +0.06; long-tail -0.1 and -0.5; -0.9 at 100 rounds. No consistent gain, and it would change the stored format. |
+| Halfway between heavy ball and Nesterov | | 89.0, 88.8, 88.2 |
+| Orthogonalized outer step, as in Muon | a few stiff directions limit the rate | 88.6; half strength at rate 2: 88.9 |
+| Outer rate per layer | | first layer x2.5: 88.9; others 88.5, 87.5; all unstable early |
+| Outer rate rising to 3 as the inner rate decays | | 87.9, by way of 52 |
+| Momentum rising to 0.98; constant 0.97; falling to 0.7; warmed up | | 87.8; 88.0; 88.3; 88.7 |
+| Outer rate decaying over the last 30%, in place of averaging the last models | | 88.8 |
+| Drift gain / decay 0.1 / 0.99; 1 / 0.95; 0.1 / 1; decay rising to 1 | exact correction | 88.9; 88.6; 88.5; 89.0 |
+| Drift 0.15 / 0.98, with the filter, two tasks x two seeds | less sensitive to errors | +0.16 +- 0.08. Too weak to repeat the attack study for; the first thing to try again. |
+| A proximal term, as in FedDyn and ADMM | a worker's corrected loss has negative curvature | 89.0 at 0.1, 88.5 at 0.3, 85.1 at 1 |
+| A proportional term beside the integrating correction | damps the oscillation below | no gain in a mixed design of 39 runs |
+| Inner rate rising or falling within a round | | 88.5, 88.7 |
+| Averaging a round's iterates | less noise | -0.2 at 100 rounds; -0.4 to +0.1 on the CNN |
+| Resetting the inner momentum; no inner momentum | | 88.4; 88.9 |
+| Adjusted loss: 0; 1 with a floor of 0.1 or 0.2; rising to 1; falling to 0 | | 88.4; 88.7, 88.8; 87.8; 88.1 |
+| Resampling a shard toward balance, exponent 0.5 and 0.9 | less skew | two seeds: -0.03, -0.2 |
+| Label smoothing 0.02 | bounds absent classes' logits | +0.6 and 0.0 at 100 rounds, -0.2 at 300 |
+| Squared cosine from twice the rate | more time at a low rate | +0.8 and -0.7 at 100 rounds, +0.1 at 300, -0.35 on long-tail |
+| Inner rate 0.007, 0.04; weight decay 3e-5, 2.5e-4 | | 88.1, 88.8; 87.6, 88.4 |
+
+A wrong guess: the +0.8 and +0.6 at 100 rounds looked like the answer until the second seed.
+
+## Why there is a plateau
+
+These are explanations that fit the runs, not proofs.
+
+- Local steps average inverse curvatures, where synchronization inverts the average. Drift correction removes that bias at
+  its fixed point, but in a stiff direction it converges at `gain / (lr H curvature)` per round, and the model moves faster.
+- Correction and outer momentum are two integrators in series. A linear model of a direction that a tenth of the workers
+  see is barely stable at the defaults, and every run with both a high gain and no decay was worse (85.6 against 87.1 at
+  100 rounds).
+- Skew is not the only bias. With IID shards the CNN was still 2.5 points behind at 100 rounds (81.8 against 84.3), and
+  less outer momentum made it worse. Each worker trains with the noise of a batch of 16, which acts as a strong
+  regularizer, and these models have no capacity to spare.
+
+Next: a second uploaded vector (the gradient at the committed model) for an exact correction, distillation from the
+committed model on absent classes, and a shorter H in the last third of the run.
+
+## AdamW
+
+AdamW as the inner optimizer ends near 82, where SGD reaches 88.9, and the weights' norm grows to 250 or more, against 31.
+With IID shards the norm is normal (34). Workers that lack a class push its logit down with small gradients, which Adam
+scales up to full steps, so the average is a majority vote. At 100 rounds: no drift correction 80.0, a lower outer rate
+79.1, a stronger adjusted loss 80.0, epsilon 1e-3 and 1e-2 81.1 and 81.7, label smoothing 45.9, weight decay 0.3 59.3.
+A second moment shared by all workers would remove the cause; it was not built.
+
+## Tuning the baseline
+
+| Task | Learning rate / weight decay: accuracy |
+|---|---|
+| mixture, 256 workers | 0.05 / 1e-4: 89.2; 0.1 / 1e-4: 89.6; **0.2 / 1e-4: 89.8** (from the first study, which also tried 0.4, 3e-5 and 2e-4 at 128 workers) |
+| mixture, 64 workers | **0.1 / 1e-4: 89.7**; 0.2 / 1e-4: 89.6; 0.2 / 5e-5: 89.5 |
+| mixture, 16 workers | 0.05 / 1e-4: 89.4; **0.1 / 1e-4: 89.5** |
+| long-tail, 64 workers | 0.08 / 1e-4: 91.9; 0.15 / 5e-5: 91.6; 0.15 / 1e-4: 92.0; 0.3 / 5e-5: 92.0; **0.3 / 1e-4: 92.1** |
+| cnn, 64 workers, 100 rounds | 0.03 / 5e-4: 85.1; 0.1 / 1e-4: 85.4; 0.3 / 5e-5: 85.8; 0.3 / 1.5e-4: 85.9; 0.6 / 2e-5: 85.4; **0.6 / 5e-5: 85.9** |
+| AdamW, 64 workers, 100 rounds | 0.003 / 0.03: 87.9; 0.003 / 0.1: 88.0; **0.01 / 0.03: 89.4** |
+| Fashion-MNIST, 128 workers | **0.1 / 2e-3: 89.0**, the best of six in the first study |
+
+The baselines for 30 and 100 rounds, 1,000 workers and 8 IID workers were extrapolated from these. The baselines had far
+fewer tuning runs than the recipe, so the true gaps may be slightly larger.
+
+## The simulator
+
+PyTorch takes hundreds of microseconds for a step of these models, and a headline run has 38 million steps. Numba kernels
+with register tiles emitted as LLVM IR take 14 us (MLP) and 23 us (CNN). The first version took 27 us: the ReLU mask was a
+branch, mispredicted on every other value, which a benchmark on one repeated batch did not show.
+
+The simulator first differed from a real cluster by 1% after four rounds in float32. The cause was in the test: one side
+gave the adjusted loss the fleet's expected class shares and the other its counts. With that fixed they agree to 1e-5.
