@@ -40,7 +40,7 @@ The disk parser and the replay reproduced every model hash at the first try, whi
 
 ## Bugs found
 
-Each has a test in `tests/faults/test_regressions.py`, except 6 and 7, which the benchmarks show.
+Each has a test in `tests/faults/test_regressions.py`, except 6, 7 and 13, which the benchmarks show.
 
 | | Found by | Symptom | Cause |
 |---|---|---|---|
@@ -56,8 +56,9 @@ Each has a test in `tests/faults/test_regressions.py`, except 6 and 7, which the
 | 10 | Code review | The run stalled when a record returned after the log was reset. | The replicas adopted it, and the leader kept proposing on its old head. |
 | 11 | Code review | A replica stored a record without its aggregate. | The derived candidate stayed valid after its write failed. |
 | 12 | Code review | A worker with NaN in one slice waited instead of starting again. | A later slice's reply replaced the refusal. |
+| 13 | Long suite, seed 114 | After a reset of etcd, one empty member started the original cluster again and never joined the new one. | Likely: replicas that had not yet loaded their disks reported no head, which it took for a new run. |
 
-Random faults found what needs one fault and unlucky timing (1, 5, 6). They never found a fork, which needs three
+Random faults found what needs one fault and unlucky timing (1, 5, 6, 13). They never found a fork, which needs three
 losses in a particular order; those came from reading, and the checker then confirmed them without any change.
 
 ## Where the suite itself was wrong
@@ -67,6 +68,7 @@ losses in a particular order; those came from reading, and the checker then conf
 - Comparing model hashes could not see bug 4. Attempts are now compared too.
 - Seed 38 reported an etcd member that exited on a failing disk while the others had no quorum. That is by design, and
   the supervisor restarts it; the harness had none. It now restarts a member only while that member's disk is broken.
+  That change missed old disks, so seed 103 failed the same way; with them included, seed 103 passes.
 - In seed 15 a paused replica was ended by a SIGHUP. Neither the product nor the suite sends one; the machine was
   shared, and the sender was not identified.
 - The point after a worker's upload was first named `delivered`, but is reached only after the commit. A test that

@@ -20,7 +20,7 @@ from tests.faults.proxy import Proxy
 
 
 def test_large_model_commits_with_default_limits(tmp_path):
-    """100 MB, on as few processes as possible. Set the variable to 560000000 for a model above 2 GiB."""
+    """100 MB, on as few processes as possible. With the variable at 560000000 it is 2.2 GB and needs 30 GB."""
     parameter_count = int(os.environ.get("PULLPUSH_TEST_PARAMETER_COUNT", 25_000_000))
     options = {"workers_per_site": 1, "aggregator_count": 1, "quorum": 1, "rounds": 1, "is_uniform": True}
     with FaultCluster(tmp_path, parameter_count=parameter_count, **options) as cluster:
