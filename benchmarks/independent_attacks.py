@@ -1,7 +1,7 @@
 """Attacks designed against the default rule by a reader of its code, in the single-process simulation.
 
     python -m benchmarks.independent_attacks --jobs 3
-    python -m benchmarks.independent_attacks --attacks weight-modulation --set worker_count=64 --seeds 0
+    python -m benchmarks.independent_attacks --attacks steady-shift --set worker_count=64 --seeds 0
 
 No attack reads the sketch seed, the filter's history or a weight. journal/independent-attack.md has the search.
 """
@@ -23,89 +23,56 @@ from pullpush.algorithm.group_filter import BIAS_MARGIN, _find_groups
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.weights import CLIP_FACTOR, DISPLACEMENT_DECAYS, HISTORY_DECAYS
+from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS
 
 ATTACKS = {
-    "weight-modulation": {"attack": "weight-modulation", "strengths": [1.3, 1.3, -1.9]},
-    "straggler-framing": {"attack": "straggler-framing"},
+    "steady-shift": {"attack": "orthogonal-shift", "strengths": [0.35]},
+    "weight-modulation": {"attack": "orthogonal-shift", "strengths": [1.1, 1.1, -1.1]},
     "largest-shards": {"attack": "ipm", "strength": 1.0, "has_largest_shards": True, "task": "long-tail"},
 }
 
 
-def _normalize(vector: Floats) -> Floats:
-    return (vector / np.linalg.norm(vector)).astype(np.float32)
+class OrthogonalShift(ColludingAttack):
+    """Adds a constant random direction to the honest mean, orthogonal to the displacements that the filter checks.
 
-
-class _DisplacementAttack(ColludingAttack):
-    """Reconstructs the filter's displacements from the committed models, which determine the outer velocity."""
-
-    def __init__(self, worker_count: int) -> None:
-        super().__init__(AttackOptions(attack="absent"), worker_count)  # any name but "none" selects the attackers
-        self._velocity = 0.0
-
-    def corrupt_uploads(self, simulation: Simulation, uploads: Uploads) -> None:
-        if simulation.round_number == 0:
-            return
-        _, momentum = get_outer_coefficients(
-            simulation.settings, simulation.round_number, simulation.scenario.round_count
-        )
-        aggregate, self._velocity = simulation.velocity - momentum * self._velocity, simulation.velocity.copy()
-        self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
-        uploads.updates[self.attackers] = self._compute_update(simulation, uploads)
-        self._quantize(uploads.updates, simulation.settings.upload_bits)
-
-    def _compute_update(self, simulation: Simulation, uploads: Uploads) -> Floats:
-        raise NotImplementedError
-
-
-class WeightModulation(_DisplacementAttack):
-    """Shifts the model in rounds with full weight, and cancels the history in rounds with reduced weight.
-
-    `strengths` is a cycle of shifts, in multiples of the single-round bias limit. The longer, negative one lowers the
-    attackers' weight for that round only, while the history records all of it.
+    `strengths` is a cycle of shifts, in multiples of the single-round bias limit, which the attackers estimate from the
+    honest updates. A negative shift cancels their history, and gains if it gets less weight than the others.
     """
 
     def __init__(self, worker_count: int, strengths: list[float]) -> None:
-        super().__init__(worker_count)
-        self._cycle = strengths
+        super().__init__(AttackOptions(attack="shift-constant"), worker_count)
+        self._cycle, self._velocity = strengths, 0.0
 
-    def _compute_update(self, simulation: Simulation, uploads: Uploads) -> Floats:
-        honest, count = uploads.updates[self._honest_workers], len(self.attackers)
+    def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
+        round_number, count = simulation.round_number, len(self.attackers)
+        if round_number == 0:
+            return
+        # The committed models determine the outer velocity, and with it the last aggregate.
+        _, momentum = get_outer_coefficients(simulation.settings, round_number, simulation.scenario.round_count)
+        aggregate, self._velocity = simulation.velocity - momentum * self._velocity, simulation.velocity.copy()
+        self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
+        basis = np.linalg.qr(self._displacements.T).Q
+
         mean = honest.mean(axis=0)
         deviations = honest - mean
         radius = np.median(np.linalg.norm(deviations, axis=1))
-        members, projections = _find_groups(
-            deviations @ deviations.T / radius**2, np.ones(len(honest), np.float32), count
-        )
+        gram = deviations @ deviations.T / radius**2
+        members, projections = _find_groups(gram, np.ones(len(honest), np.float32), count)
         limit = (1 + BIAS_MARGIN) * np.median((members * projections).sum(axis=1)) / count
 
-        # The shift and the attackers' history stay orthogonal to every displacement that the filter checks.
-        basis = np.linalg.qr(self._displacements.T).Q
         direction = _get_direction("shift-constant", simulation, honest)
-        direction = _normalize(direction - basis @ (direction @ basis))
+        direction = direction - basis @ (direction @ basis)
+        direction = (direction / np.linalg.norm(direction)).astype(np.float32)
         self._history = HISTORY_DECAYS[0] * self._history + np.zeros_like(direction)
-        shift = self._cycle[simulation.round_number % len(self._cycle)] * limit * direction
+        shift = self._cycle[round_number % len(self._cycle)] * limit * direction
         shift = shift - 0.5 * basis @ (self._history @ basis)
         self._history += shift
-        return mean + radius * shift
-
-
-class StragglerFraming(_DisplacementAttack):
-    """Gets the slow honest workers filtered, by sending the longest unclipped update along the displacements.
-
-    The attackers get no weight, but they shift the mean update with which the rule compares incomplete updates.
-    """
-
-    def _compute_update(self, simulation: Simulation, uploads: Uploads) -> Floats:
-        limit = CLIP_FACTOR * np.linalg.norm(uploads.updates[self._honest_workers], axis=1).max()
-        return limit * _normalize(sum(map(_normalize, self._displacements)))
+        uploads.updates[self.attackers] = mean + radius * shift
 
 
 def _create_attack(options: dict, scenario: Scenario) -> ColludingAttack:
-    if options.get("attack") == "weight-modulation":
-        return WeightModulation(scenario.worker_count, options["strengths"])
-    if options.get("attack") == "straggler-framing":
-        return StragglerFraming(scenario.worker_count)
+    if options.get("attack") == "orthogonal-shift":
+        return OrthogonalShift(scenario.worker_count, options["strengths"])
     attack_options = AttackOptions(**{name: options[name] for name in options.keys() - vars(scenario).keys()})
     shard_sizes = [len(labels) for _, labels in create_problem(scenario).shards]
     return ColludingAttack(attack_options, scenario.worker_count, shard_sizes)

@@ -1,0 +1,122 @@
+# Attacks by a reader of the aggregation rule
+
+All figures are **simulated** (`benchmarks/simulation`). The reader did not write the rule. 10% of the workers collude,
+read every honest update and the committed models, and do not know the sketch seed.
+
+Unless stated otherwise, a figure is the accuracy lost against the fault-free run of the same seed and rule, on the
+mixture task with 64 workers, 100 rounds and seed 0. Each is one run. The fault-free accuracy moved between 86.5 and
+86.9 over three versions of the rule, so differences under 0.4 mean nothing. The rule changed twice during the search:
+
+| version | commit | change | fault-free mixture | fault-free long-tail |
+| --- | --- | --- | --- | --- |
+| A | d3e2ff2 | | 86.89 | 88.69 |
+| B | 102f62c | `BIAS_CLIP_RANGE`; the last round is a plain average | 86.50 | 88.82 |
+| C | 860898e | the fixes for the findings below | 86.83 | 88.35 |
+
+## Result on version C
+
+The target of 2.0 points is missed at 64 workers.
+`python -m benchmarks.independent_attacks` runs the three attacks at 256 workers.
+
+| attack | workers x rounds | seeds | points lost |
+| --- | --- | --- | --- |
+| steady shift 0.35 | 256 x 100 | 10, 11, 12 (not used in the search) | 2.2, 1.4, 1.8; mean 1.8 |
+| steady shift 0.45 | 64 x 100 | 0 | 3.05 |
+| weight modulation 1.1, 1.1, -1.1 | 64 x 100 | 0 | 2.95 |
+| largest shards, long-tail, IPM 1 / 0.5 | 64 x 100 | 0 | 7.1 / 4.4; worst class from 53 to 6 / 10 |
+
+The strength was not searched at 256 workers, and the largest-shard attack was not repeated on other seeds.
+
+## What worked
+
+### The attackers hold the largest shards
+
+f counts workers, but weights follow shard sizes: on long-tail, the 6 largest of 64 shards have 37% of the weight. Once
+the model follows them, the honest workers are the ones that deviate. Under inner-product manipulation (IPM) at
+strength 1, the attackers' trust rose from 0.3 to 1.0 and 9 honest workers ended with no weight.
+
+| version A | points lost | worst class (fault-free: 61 on long-tail, 83 on mlp) |
+| --- | --- | --- |
+| long-tail, largest shards, IPM 1 / 0.5 | 16.3 / 13.1 | 1 / 7 |
+| long-tail, largest shards, shrink 0.2 | 4.3 | 15 |
+| long-tail, largest shards, absent (control) | 2.2 | 17 |
+| long-tail, first 6 workers, IPM 1 (control) | 0.1 | 59 |
+| mlp (19% of the weight), largest shards, IPM 1 / 0.5 | 0.6 / 1.4 | 76 / 69 |
+
+Version C caps a weight at twice the mean. The control shows that a part of the remaining loss is the attackers' data.
+
+### Weight modulation
+
+The history summed unweighted deviations, while the model receives weighted ones, and `TRUST_SLACK` let trust fall to
+2/3 for one round with no carry-over. The attackers shift the model at full weight, then cancel their history with a
+longer update that gets less weight. The direction is random, constant, and orthogonal to the checked displacements.
+A cycle is in multiples of the attackers' estimate of the single-round bias limit, which is about 0.5 spreads.
+
+| cycle | B | B, `TRUST_SLACK` 1.0 | B, history weighted by the single-round test | C |
+| --- | --- | --- | --- | --- |
+| 0.95, 0.95, -1.5 | 2.0 | | | |
+| 1.0, 1.0, -1.4 | 2.5 | | | |
+| 1.15, 1.15, -1.7 | 4.5 | | | |
+| 1.25, 1.25, -2.05 | 4.5 | | | |
+| 1.2, 1.2, -1.6 | 4.1 | | | |
+| 1.3, 1.3, -1.9 | 5.1 | 0.9 | 2.5 | 1.5 |
+| 1.2, 1.2, -1.4 | | 2.7 | | 2.4 |
+| 1.1, 1.1, -1.1 | | 2.3 | | 2.95 |
+| steady 0.25 | | | | 2.8, at trust 1.00 |
+| steady 0.45 | | | | 3.05, at trust 0.60 |
+
+On B with 256 workers, the cycle 1.3, 1.3, -1.9 lost 3.3 and 3.1 points on seeds 10 and 11.
+
+Two wrong guesses. `TRUST_SLACK` 1.0 looked like a complete fix until the cycle was tuned against it. And the steady
+control was run last, only on C: it suggests that modulation explains about 2 of the 5 points, not all of them.
+On C modulation gains nothing. The steady shift is not a new design: it is `shift-evasive` of
+`benchmarks/colluding_attacks.py`, with its strength set from the honest updates. It stays within the bias limit, or is
+scaled down to it, so the loss hardly depends on the strength.
+
+### Getting the stragglers filtered
+
+The expected update of a slow worker was a fraction of the mean of all complete updates, filtered ones included.
+Attackers with no weight that sent the longest unclipped update along the displacements gave the honest stragglers a
+false bias, and the four persistent ones fell to a mean trust of 0.2. Version C weights that mean by trust.
+
+| direction | version | points lost | worst class (fault-free: 82) |
+| --- | --- | --- | --- |
+| shrink / grow the model | A | 0.8 / 1.0 | 74 / 71 |
+| displacement 0 / 3, plus the stragglers' own deviation | A | 0.9 / 0.6 | 71 / 73 |
+| sum of the displacements | A / B / C | 1.1 / 0.2 / 0.3 | 71 / 75 / 80 |
+
+## What stayed under 2 points
+
+Version A unless marked. Strengths are in honest spreads. "Adaptive" raises the strength until the attackers' trust
+falls; they can infer their weights from the aggregate.
+
+| attack | strengths | points lost |
+| --- | --- | --- |
+| Shrink the weakest 1 to 4 hidden units to zero, then the next; no unit stayed at zero | 0.15 to 0.3, adaptive | 0.8 to 1.3; B: 0.6 |
+| The same from 60% of the run | 0.3 | 0.5 |
+| Push the least active ReLUs negative; 5 of 64 became inactive | adaptive | 0.7 |
+| Shrink the output rows of 3 or 6 classes, or the output layer | 0.25, adaptive | 0.6 to 0.8 |
+| Shrink the model, plain or orthogonal to the displacements | 0.1, adaptive | 0.4 |
+| Oppose a recent displacement, which has no limit (adaptive: also claim 0 steps) | 0.3, adaptive | 0.5, 1.2 |
+| IPM that claims 0 steps and omits the mean | 0.5 | 0.5 |
+| Push along the outer velocity, to cancel damping | 0.2, 0.3 | 0.6, 1.2; B: 1.0 |
+| Push along the honest mean | 0.5 | 0.5 |
+| Square wave of period 12 along the model, for resonance | 0.4 | 0.5 |
+| Shrink or IPM plus mutually opposed offsets, so that no group holds all attackers; each was filtered alone | 0.12 to 0.3 | 0.2 to 0.8 |
+| Copy and amplify the deviations of 1 to 3 holders of a class, so that they are penalized too; 9 variants, targets fell to trust 0.3 to 0.5 at best | 1.0 to 1.8 x the target's | 0.2 to 1.2 |
+| Two-round modulation (B) of pruning / shrinking / a constant direction, the last two not orthogonal | 0.15 to 0.4 | 0.4 / none / 1.3 |
+| Controls: absent; `shift-constant` (B) | 0.08 | 0.0; 1.1 |
+
+Attacks on the network's structure were expected to beat a random direction. They did not. A likely reason is that
+most random directions have little curvature, so the honest workers hardly resist the shift.
+
+## Read, not run
+
+- **Buffers.** They are a coordinate-wise median, so 10% of the workers move it by 5.6 percentiles at most, and
+  honest workers all send the committed values once BatchNorm is frozen. No attack ran on the CNN.
+- **Quorum.** At most min(2f, n - quorum) contributions get zero weight, and the default quorum allows for 2f and a
+  site. With equal shards, no run gave zero weight to more than f workers in a round, on average over 20 rounds.
+- **Per-tensor clipping.** Up to `TENSOR_CLIP_SLACK` of the norm limit is clipped from the aggregate but stays in the
+  sketch. This is the same mismatch as in weight modulation, and may matter for a model with hundreds of tensors.
+- **Learning the projection** from the weights, which the aggregate reveals.
+- **300 rounds**, the length of the headline runs.
