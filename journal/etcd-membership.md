@@ -17,6 +17,10 @@ this member, so the wrapper removes the old id, adds a learner and promotes it o
 silence cannot tell a new cluster from a lost one, but the replicas can: a round is exposed only once a majority of them
 hold its record. The member bootstraps only while a majority answer and none has a head.
 
+The fault suite found two mistakes in the first version. A restarting replica reports no head until it has read its
+disk, so an empty member founded the original cluster again beside a reset one; such a replica no longer counts. And that
+member never noticed, because it asked its own etcd for its id, and etcd answers no client before its first quorum.
+
 The cost is that etcd starts after the replicas. A member that is merely late at the first start also takes the learner's
 path, since it may have voted before it lost its disk; so a local cluster is ready only when every member votes.
 
@@ -50,4 +54,5 @@ Measured on one machine, once: a cluster of one grew to three voters 0.5 s after
 - Peers' certificates are verified, but not against their source addresses, which differ behind NAT.
 - `--log-level=error`: at `warn`, rejected probes and slow-request notices drowned the other servers' lines.
 
-Only etcd 3.4.23 was tested. `tests/cli/test_etcd_member.py` covers each case above except the one marked as not covered.
+Only etcd 3.4.23 was tested.
+`tests/cli/test_etcd_member.py` covers each kind of disk and the reset, but not a restarting replica.

@@ -124,6 +124,7 @@ def test_majority_of_empty_disks_waits_for_the_operator_and_loses_no_round(clust
     with Client(cluster.config.path) as client:
         head = client.get_head()
     old_id = get_status(cluster, "etcd-2")["header"]["member_id"]
+    cluster.processes["etcd-2"].kill()  # the survivor restarts with no quorum, so it answers no client
     for name in ("etcd-0", "etcd-1"):
         cluster.processes[name].kill()
         shutil.rmtree(cluster.config.get_data_directory(name))

@@ -135,7 +135,8 @@ class EtcdMember:
         calls = [transport.call(replica.name, "/status", None, ReplicaStatus, idle_seconds=3) for replica in replicas]
         replies = await asyncio.gather(*calls, return_exceptions=True)
         await transport.close()
-        statuses = [reply for reply in replies if isinstance(reply, ReplicaStatus)]
+        # A replica that is still starting has not read its disk, so it reports no head whatever it holds.
+        statuses = [reply for reply in replies if isinstance(reply, ReplicaStatus) and reply.problem != "starting"]
         if any(status.head for status in statuses):
             raise UnavailableError(
                 "the run has started and the other members have no quorum; "
@@ -168,6 +169,9 @@ class EtcdMember:
             if not is_voting and (peer := self._find_quorum_peer()):
                 with contextlib.suppress(UnavailableError):  # etcd refuses to promote a learner that is behind
                     members = self._gateway.call(peer, "cluster/member/list", {})["members"]
+                    # Tested first, because etcd answers no client until it has had a quorum.
+                    if not any(_get_peer_url(self.spec) in member["peerURLs"] for member in members):
+                        return True
                     own_id = self._gateway.call(self.spec, "maintenance/status", {})["header"]["member_id"]
                     if not (own := [member for member in members if member["ID"] == own_id]):
                         return True
