@@ -128,7 +128,8 @@ These are in `benchmarks/independent_attacks.py`, written by a model that had no
 | 1.2 | -0.3, -2.3 | -14, -31 | 2.8 |
 
 Those workers' mere absence costs 1.9, so no cap reaches 2 points. The largest shards also hold most of some classes,
-so every cap costs those classes. We took the tightest cap whose mean cost with no attack is under 0.5.
+so every cap costs those classes. We took the tightest cap whose mean cost with no attack is under 0.5. With it,
+a stronger attack than those in the table (inner-product manipulation at 1.0) later cost 7.1.
 
 ## Mistakes
 
