@@ -135,8 +135,7 @@ class EtcdMember:
         calls = [transport.call(replica.name, "/status", None, ReplicaStatus, idle_seconds=3) for replica in replicas]
         replies = await asyncio.gather(*calls, return_exceptions=True)
         await transport.close()
-        # A replica that is still starting has not read its disk, so it reports no head whatever it holds.
-        statuses = [reply for reply in replies if isinstance(reply, ReplicaStatus) and reply.problem != "starting"]
+        statuses = [reply for reply in replies if isinstance(reply, ReplicaStatus) and reply.is_loaded]
         if any(status.head for status in statuses):
             raise UnavailableError(
                 "the run has started and the other members have no quorum; "

@@ -155,6 +155,8 @@ class ReplicaStatus(Struct, frozen=True):
     is_ready: bool
     problem: str | None
     free_bytes: int
+    is_loaded: bool = True
+    """False until it has read its disk. Until then, a `head` of None does not mean that the disk is empty."""
 
 
 class RunStatus(Struct, frozen=True, kw_only=True):

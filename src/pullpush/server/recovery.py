@@ -88,7 +88,7 @@ async def recover_run(
         # An empty replica cannot vouch that no later round was exposed.
         replies = await source.read_statuses()
         statuses = [status for status in replies.values() if status]
-        if len(statuses) < len(replies):
+        if sum(status.is_loaded for status in statuses) < len(replies):
             raise UnavailableError("the commit log is behind and a replica is empty; waiting for every replica")
     # Of two records of one round, a majority's may have been exposed, so it goes before the log's.
     heads = [status.head for status in statuses if status.head]

@@ -91,15 +91,16 @@ class Replica(Service):
         log_read = start_task(self._log.read_head())
         statuses = list((await self._peers.read_statuses()).values())
         heads = [status.head for status in statuses if status]
+        has_all_heads = all(status and status.is_loaded for status in statuses)
         # Only a log that was not rolled back, or all peers together, know of every round that was exposed.
         try:
             logged = await log_read
         except UnavailableError:
-            if not all(statuses):
+            if not has_all_heads:
                 raise
         else:
             is_rolled_back = any(head and (logged is None or logged.round < head.round) for head in heads)
-            if is_rolled_back and chain.head is None and not all(statuses):
+            if is_rolled_back and chain.head is None and not has_all_heads:
                 self._is_ready = False
                 raise UnavailableError("this disk is empty and the commit log is behind; waiting for every replica")
             heads.insert(0, logged)
@@ -169,7 +170,9 @@ class Replica(Service):
         if (min_round := await call.read_message(int | None)) is not None:  # type: ignore[arg-type]
             await self._chain.changed.wait_until(lambda: self._chain.head_round >= min_round, SYNC_SECONDS)
         free_bytes = shutil.disk_usage(self._store.directory).free if self._store.directory.is_dir() else 0
-        return ReplicaStatus(self._chain.head, self._is_ready, self._problem or self._damage, free_bytes)
+        return ReplicaStatus(
+            self._chain.head, self._is_ready, self._problem or self._damage, free_bytes, self._chain.is_loaded
+        )
 
     async def _handle_records(self, call: Call) -> list[Record]:
         first, last = await call.read_message(tuple[int, int])
