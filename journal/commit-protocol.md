@@ -40,6 +40,9 @@ All were found by the history checker or by a code review, not by the author.
 - **A log that answers is up to date.** With the log and one disk lost, and the other holder unreachable, the empty
   replica trusted the empty log and an exposed round was forked. That loss is detectable, since the log is behind a peer.
   An empty replica now waits for all peers in that case.
+- **That fix was complete.** Twice it was not. An empty replica that started before any peer was already ready when the
+  stale one returned. And "all peers" counted one that answered before it had read its disk. The leader now makes the
+  same check, and a status says whether the disk is loaded.
 - **Retrying `/prepare` until a majority agrees always ends.** Not once the replicas have adopted a round that the
   leader does not know. A majority of conflicts now ends the term, and recovery prefers a majority's record to the log's.
 - **Any record on a stopped run's disks may be read.** It is committed, but one disk can still lose it. Offline reads

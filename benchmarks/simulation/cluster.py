@@ -143,7 +143,7 @@ class Simulation:
         scenario, state, shard = self.scenario, self.states[worker], self._shards[worker]
         rate = get_learning_rate(scenario, self.problem, self.round_number + 1)
         progress = self.round_number / scenario.round_count
-        state.begin_round(self.model, self.spread, progress)
+        state.begin_round(self.model, self.spread)
         samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, Task.batch_size))
         options = {"logit_offsets": self._logit_offsets[worker], "correction": state.correction}
         options["is_frozen"] = self.settings.is_batch_norm_frozen(progress)

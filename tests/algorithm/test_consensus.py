@@ -19,7 +19,7 @@ def draw_vector(seed):
 
 
 def upload_change(state, change, *, bits=4, model=ZEROS, spread=1.0, rate_sums=(1, 1)):
-    state.begin_round(model, spread, 0.5)
+    state.begin_round(model, spread)
     state.local += change
     state.record_work(np.array(rate_sums, np.float32), 1.0)
     return decode(state.encode_update(), bits, np.empty(SIZE, np.float32))
@@ -39,7 +39,7 @@ def test_worker_at_the_average_gets_no_offset():
     state = create_state()
     upload_change(state, ZEROS)
     state.absorb_aggregate(ZEROS, ZEROS)
-    state.begin_round(ZEROS, 1e20, 0.5)
+    state.begin_round(ZEROS, 1e20)
     assert not state.start.any()
 
 
@@ -83,7 +83,7 @@ def test_drift_correction_removes_the_bias_of_long_periods():
         model = ZEROS.copy()
         for _ in range(300):
             for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
-                state.begin_round(model, 0.0, 0.5)
+                state.begin_round(model, 0.0)
                 for _ in range(20):
                     state.local += 0.1 * (state.correction - curvature * (state.local - optimum))
                 state.record_work(np.full(2, 2, np.float32), 1.0)
@@ -105,6 +105,6 @@ def test_slices_give_the_same_result_as_the_whole_vector():
     sliced.absorb_aggregate(update[:BLOCK_SIZE], model[:BLOCK_SIZE], slice(0, 1))
     sliced.absorb_aggregate(update[BLOCK_SIZE:], model[BLOCK_SIZE:], slice(1, 2))
     for state in (whole, sliced):
-        state.begin_round(model, 1.0, 0.5)
+        state.begin_round(model, 1.0)
     np.testing.assert_array_equal(whole.start, sliced.start)
     np.testing.assert_array_equal(whole.correction, sliced.correction)

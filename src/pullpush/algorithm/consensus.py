@@ -61,7 +61,7 @@ class ConsensusState:
         self._squared_deviation: float | None = None
         self._spread_sum, self._spread_count = 0.0, 0
 
-    def begin_round(self, model: Floats, spread: float, progress: float) -> None:
+    def begin_round(self, model: Floats, spread: float) -> None:
         """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
 
         The push is relative to the mean spread of the run so far; the latest spread vanishes with the learning rate.

@@ -111,7 +111,8 @@ class ArrayWorker:
         Returns None once the run has ended; `tensors` is then the final committed model.
         """
         while (head := self._thread.run(self._connection.wait_for_head(0)).head).round > self.verified_commit.round:
-            self._make_consensus_step()  # Uses up the offset, which belongs to the round that was missed.
+            # Uses up the offset, which belongs to the round that was missed.
+            self._consensus.begin_round(self._state.parameters, self.verified_commit.spread)
             self._catch_up(head)
             self._report(WorkerReport("verified", self.verified_commit.round))
         head = self.verified_commit
@@ -119,7 +120,7 @@ class ArrayWorker:
         if head.is_final:
             self.parameters[:] = self._state.parameters
             return None
-        self._make_consensus_step()
+        self._consensus.begin_round(self._state.parameters, head.spread)
         self._started_at = time.monotonic()
         if self._round and self._round.number == head.round:
             self._setup_seconds.append(self._started_at - self._connection.opened_at)
@@ -173,10 +174,6 @@ class ArrayWorker:
 
     async def _connect(self) -> Connection:
         return Connection(self.config, self.index)
-
-    def _make_consensus_step(self) -> None:
-        head = self.verified_commit
-        self._consensus.begin_round(self._state.parameters, head.spread, head.schedule_round / self.config.run.rounds)
 
     def _report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.report(report))
