@@ -57,7 +57,7 @@ Each has a test in `tests/faults/test_regressions.py`, except 6, 7 and 13, which
 | 11 | Code review | A replica stored a record without its aggregate. | The derived candidate stayed valid after its write failed. |
 | 12 | Code review | A worker with NaN in one slice waited instead of starting again. | A later slice's reply replaced the refusal. |
 | 13 | Long suite, seed 114 | After a reset of etcd, one empty member started the original cluster again and never joined the new one. | Likely: replicas that had not yet loaded their disks reported no head, which it took for a new run. |
-| 14 | The test for 9, intermittently | Restarted workers were given round 3 after round 6. | Likely: the wait for every replica accepts the answer of one that has not yet loaded its disk. |
+| 14 | The test for 9, intermittently | Restarted workers were given round 3 after round 6. | The wait for every replica accepted the answer of one that had not yet loaded its disk. With that load delayed by 3 s, the test failed 2 of 2 times before the fix and passed 2 of 2 after it. |
 
 Random faults found what needs one fault and unlucky timing (1, 5, 6, 13). They never found a fork, which needs three
 losses in a particular order; those came from reading, and the checker then confirmed them without any change.
