@@ -1,6 +1,7 @@
 """asyncio patterns that servers, workers and the client share."""
 
 import asyncio
+import atexit
 import concurrent.futures
 import contextlib
 import logging
@@ -132,6 +133,12 @@ class LoopThread:
         self.loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self.loop.run_forever, name="pullpush", daemon=True)
         self._thread.start()
+        atexit.register(self._stop)  # A uvloop thread that wakes during interpreter shutdown crashes the process.
+
+    def _stop(self) -> None:
+        if self._thread.is_alive():
+            self.loop.call_soon_threadsafe(self.loop.stop)
+            self._thread.join()
 
     def submit(self, coroutine: Coroutine[Any, Any, _Result]) -> concurrent.futures.Future[_Result]:
         """Starts a coroutine on the loop."""
@@ -158,6 +165,6 @@ class LoopThread:
 
         if self._thread.is_alive():
             self.run(cancel_tasks())
-            self.loop.call_soon_threadsafe(self.loop.stop)
-            self._thread.join()
+            self._stop()
             self.loop.close()
+        atexit.unregister(self._stop)

@@ -5,6 +5,8 @@ import contextlib
 import logging
 from pathlib import Path
 
+import numpy as np
+
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import IntegrityError, RefusedError
 from pullpush.protocol.concurrency import Signal, start_task
@@ -15,6 +17,9 @@ from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.sources import RECORD_BATCH_SIZE, ReplicaSource, check_parent
 from pullpush.protocol.store import Store
 from pullpush.server.repair import RepairingSource
+
+DIVERGED_RMS = 1e4
+DIVERGED_GROWTH = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -88,6 +93,7 @@ class Chain:
         )
         try:
             model_hash = await self._derive(attempt, payloads, request.outer_rate, request.outer_momentum)
+            await asyncio.to_thread(self._check_growth)
         finally:
             candidate_id, self._candidate_id = self._candidate_id, None
             aggregate_hashes, _ = await writes
@@ -128,6 +134,13 @@ class Chain:
                 if self._snapshot is pending:
                     self._start_snapshot(*pending[:2])
                 raise
+
+    def _check_growth(self) -> None:
+        """A model can blow up and stay finite, and workers then keep delivering updates to it."""
+        if (size := _compute_rms(self._candidate)) > DIVERGED_RMS:
+            previous = _compute_rms(self._state)
+            if size > DIVERGED_GROWTH * previous > 0:
+                raise RefusedError("diverged", f"the parameters' RMS would grow from {previous:.3g} to {size:.3g}")
 
     def _allocate(self, first_record: Record) -> None:
         assert first_record.manifest is not None
@@ -193,3 +206,8 @@ def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:
     """Stores `state` as the snapshot of `commit`."""
     for index in state.slicing.list_stored_parts(commit.round):
         store.write_snapshot_part(commit, index, state.get_snapshot_part(commit.round, index))
+
+
+def _compute_rms(state: ModelState) -> float:
+    with np.errstate(over="ignore"):
+        return float(np.sqrt(state.parameters @ state.parameters / len(state.parameters)))
