@@ -36,3 +36,6 @@ Measured on real machines; docs/performance.md describes them. 32 servers, Q = 1
 Time to the accuracy of P6 has no value, since that accuracy is not reached; see docs/accuracy.md.
 
 The commit already has the first round of speed work. round-time.md has the figures from before it.
+
+Two intermittent faults of this commit were found later and are fixed. Under `--rule mean` a model could blow up to 1e12
+yet stay finite, so that the run ended with status 0; and a failing command could crash during interpreter shutdown.
