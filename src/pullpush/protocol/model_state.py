@@ -105,11 +105,6 @@ class ModelState:
         with np.errstate(over="ignore"):
             return self.views | {name: self.views[name].astype(dtype) for name, dtype in self._conversions.items()}
 
-    def find_non_finite_parameter(self, tensors: Mapping[str, Array]) -> str | None:
-        """Returns the name of a parameter that holds NaN or infinity in `tensors`, the result of `get_tensors`."""
-        names = self._conversions if np.isfinite(self.parameters).all() else tensors
-        return next((name for name in names if not np.isfinite(tensors[name]).all()), None)
-
     def check_hash(self, commit: Commit) -> None:
         """Raises IntegrityError unless this is the model of `commit`."""
         if (actual := compute_model_hash(self.get_tensors())) != commit.model_hash:

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import math
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +13,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import IntegrityError, RefusedError
 from pullpush.protocol.concurrency import Signal, start_task
 from pullpush.protocol.files import sync_directory, write_checked
+from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.model_state import ModelState, Slicing, compute_hash, compute_model_hash
 from pullpush.protocol.records import Commit, Record
@@ -92,12 +95,10 @@ class Chain:
             asyncio.to_thread(write_aggregate), asyncio.to_thread(write_checked, history_path, [request.filter_history])
         )
         try:
-            model_hash = await self._derive(attempt, payloads, request.outer_rate, request.outer_momentum)
-            await asyncio.to_thread(self._check_growth)
+            model_hash = await self._derive(payloads, request.outer_rate, request.outer_momentum)
         finally:
-            candidate_id, self._candidate_id = self._candidate_id, None
             aggregate_hashes, _ = await writes
-        self._candidate_id = candidate_id  # Only now may a commit rely on the aggregate being stored.
+        self._candidate_id = attempt, model_hash  # Only now may a commit rely on the aggregate being stored.
         return PrepareReply(model_hash, aggregate_hashes)
 
     async def advance(self, target: Record) -> None:
@@ -135,31 +136,36 @@ class Chain:
                     self._start_snapshot(*pending[:2])
                 raise
 
-    def _check_growth(self) -> None:
-        """A model can blow up and stay finite, and workers then keep delivering updates to it."""
-        if (size := _compute_rms(self._candidate)) > DIVERGED_RMS:
-            previous = _compute_rms(self._state)
-            if size > DIVERGED_GROWTH * previous > 0:
-                raise RefusedError("diverged", f"the parameters' RMS would grow from {previous:.3g} to {size:.3g}")
+    def _check_divergence(self, tensors: Mapping[str, Array]) -> None:
+        """Refuses a candidate that is not finite, or that blew up: workers would keep delivering updates to it."""
+        size = _compute_rms(self._candidate)
+        for name in (spec.name for spec in self.slicing.layout.get_specs("parameter")):
+            # A finite RMS covers every view of the float32 parameters, but a conversion can still overflow.
+            is_covered = math.isfinite(size) and tensors[name] is self._candidate.views[name]
+            if not is_covered and not np.isfinite(tensors[name]).all():
+                raise RefusedError("diverged", f"tensor {name!r} would hold NaN or infinity")
+        if size > DIVERGED_RMS and size > DIVERGED_GROWTH * (previous := _compute_rms(self._state)) > 0:
+            raise RefusedError("diverged", f"the parameters' RMS would grow from {previous:.3g} to {size:.3g}")
 
     def _allocate(self, first_record: Record) -> None:
         assert first_record.manifest is not None
         slicing = Slicing(first_record.manifest)
         self._state, self._candidate, self._candidate_id = ModelState(slicing), ModelState(slicing), None
 
-    async def _derive(self, attempt: str, payloads: list[Bytes], rate: float, momentum: float) -> str:
+    async def _derive(self, payloads: list[Bytes], rate: float, momentum: float, *, is_committed: bool = False) -> str:
+        """Overwrites the candidate and returns its model hash."""
+
         def derive() -> str:
             self._candidate.apply_aggregate(payloads, rate, momentum, parent=self._state)
             tensors = self._candidate.get_tensors()
-            if name := self._candidate.find_non_finite_parameter(tensors):
-                raise RefusedError("diverged", f"tensor {name!r} would hold NaN or infinity")
+            if not is_committed:
+                self._check_divergence(tensors)
             return compute_model_hash(tensors)
 
         if self._snapshot and self._snapshot[0] is self._candidate:
             await self.wait_for_snapshot()
         self._candidate_id = None
-        self._candidate_id = attempt, await asyncio.to_thread(derive)
-        return self._candidate_id[1]
+        return await asyncio.to_thread(derive)
 
     async def _append(self, record: Record, payloads: list[Bytes] | None = None) -> None:
         commit = record.commit
@@ -171,10 +177,8 @@ class Chain:
             check_parent(self.head.commit, commit)
             if self._candidate_id != (commit.attempt, commit.model_hash):
                 payloads = payloads or await self.source.read_aggregate(self.slicing, commit)
-                if (
-                    await self._derive(commit.attempt, payloads, commit.outer_rate, commit.outer_momentum)
-                    != commit.model_hash
-                ):
+                model_hash = await self._derive(payloads, commit.outer_rate, commit.outer_momentum, is_committed=True)
+                if model_hash != commit.model_hash:
                     raise IntegrityError(f"the aggregate of round {commit.round} does not reproduce its model hash")
         is_snapshot_due = bool(commit.round and self.slicing.list_stored_parts(commit.round))
         if is_snapshot_due:
@@ -209,5 +213,5 @@ def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:
 
 
 def _compute_rms(state: ModelState) -> float:
-    with np.errstate(over="ignore"):
+    with np.errstate(over="ignore", invalid="ignore"):
         return float(np.sqrt(state.parameters @ state.parameters / len(state.parameters)))

@@ -1,0 +1,58 @@
+"""Which candidate models a replica refuses as diverged."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from pullpush.algorithm.codec import encode
+from pullpush.errors import RefusedError
+from pullpush.protocol.layout import TensorSpec
+from pullpush.protocol.messages import PrepareRequest
+from pullpush.protocol.model_state import ModelState, compute_model_hash
+from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.store import Store
+from pullpush.server.chain import Chain, write_snapshot
+from tests.server.builders import create_slicing
+
+
+def prepare_round(directory, dtype, initial_value, update):
+    specs = (TensorSpec("mask", "float32", (1,), "constant"), TensorSpec("weight", dtype, (256,)))
+    store, state = Store(directory), ModelState(create_slicing(specs, slice_count=1, download_bits=32))
+    state.load_tensors({"mask": -np.inf, "weight": initial_value})
+    commit = Commit(round=0, attempt="1-a", parent_hash="", model_hash=compute_model_hash(state.get_tensors()))
+    record = Record(commit=commit, config_hash="", committed_at=0, manifest=state.slicing.manifest)
+    store.create()
+    write_snapshot(store, state, commit)
+    store.write_record(record)
+    request = PrepareRequest(
+        parent=record, attempt="1-b", aggregators=[], outer_rate=1, outer_momentum=0, filter_history=b""
+    )
+
+    async def prepare():
+        chain = Chain(store, None)
+        await chain.load()
+        return await chain.prepare(request, [encode(np.full(256, update, np.float32), 32)])
+
+    return asyncio.run(prepare())
+
+
+@pytest.mark.parametrize(
+    ("dtype", "initial_value", "update", "message"),
+    [
+        ("float32", 1, np.nan, "'weight' would hold NaN"),
+        ("float32", 3e38, 3e38, "'weight' would hold NaN"),
+        ("float16", 60_000, 10_000, "'weight' would hold NaN"),
+        ("float32", 1, 20_000, "RMS would grow"),
+        ("float32", 1, 1e30, "RMS would grow"),
+    ],
+)
+def test_diverged_candidate_is_refused(tmp_path, dtype, initial_value, update, message):
+    with pytest.raises(RefusedError, match=message):
+        prepare_round(tmp_path, dtype, initial_value, update)
+
+
+@pytest.mark.parametrize(("initial_value", "update"), [(1, 9000), (20_000, 20_000), (0, 20_000), (1e30, 1)])
+def test_large_but_steady_candidate_is_stored(tmp_path, initial_value, update):
+    expected = {"mask": np.full(1, -np.inf, np.float32), "weight": np.full(256, initial_value + update, np.float32)}
+    assert prepare_round(tmp_path, "float32", initial_value, update).model_hash == compute_model_hash(expected)
