@@ -56,6 +56,8 @@ def parse_options():
     add("--compression", default="none", help="none; fp16 for hivemind and gloo; 8bit for hivemind")
     add("--matchmaking-seconds", type=float, default=15.0, help="hivemind restarts an incomplete group after this")
     add("--train", action="store_true", help="train the mixture task and print its held-out accuracy")
+    add("--target-accuracy", type=float, default=100.0, help="with --train: stop at this percentage")
+    add("--learning-rate", type=float, default=0.02, help="with --train: the peak of the inner schedule")
     add("--adjusted-loss", action="store_true", help="with --train: use pullpush's loss for skewed labels")
     add("--outer-rate", type=float, default=1.0, help="with --train")
     add("--outer-momentum", type=float, default=0.0, help="with --train: Nesterov momentum, as in DiLoCo")

@@ -72,6 +72,7 @@ class Collector:
         self._options, self._workload, self._store = options, workload, store
         self._counts = {Contribution: options.workers, Result: result_count}
         self._rounds = []
+        self._created_at, self._is_started = time.time(), False
 
     def _get_keys(self, kind):
         return [f"{kind.__name__}/{len(self._rounds) + 1}/{index}" for index in range(self._counts[kind])]
@@ -85,6 +86,9 @@ class Collector:
 
     def collect_rounds(self):
         """Returns the run's outcome, or None while it goes on."""
+        if not self._is_started and self._store.check(["start_time"]):
+            self._is_started = True
+            print(f"startup_seconds {time.time() - self._created_at:.3g}", flush=True)
         while self._store.check(self._get_keys(Contribution) + self._get_keys(Result)):
             contributions, results = self._pop_reports(Contribution), self._pop_reports(Result)
             wall_seconds = max(each.finish_time for each in results) - float(self._store.get("start_time"))
@@ -105,6 +109,8 @@ class Collector:
             if figures["wrong_averages"] and not is_tolerated:
                 return f"round {figures['round']} has {figures['wrong_averages']} wrong averages"
             self._rounds.append(figures)
+            if figures.get("accuracy", 0) >= self._options.target_accuracy:
+                return "finished"
         return "finished" if len(self._rounds) == self._options.round_count else None
 
     def print_summary(self):

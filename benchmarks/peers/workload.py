@@ -1,5 +1,6 @@
 """The local steps that every peer runs: a delay as in `benchmarks.sync_round`, or real training."""
 
+import itertools
 import time
 
 import numpy as np
@@ -7,14 +8,11 @@ import torch
 from torch.nn.utils import parameters_to_vector
 
 from benchmarks.peers.reports import Contribution, Result, publish_report, sample_values
-from pullpush.demo.stragglers import get_slowdowns
-from pullpush.demo.tasks import create_task
-from pullpush.demo.training import prepare_for_fork
+from benchmarks.training_workload import StepPacer, TrainingData, get_relative_slowdown
 from pullpush.worker.torch_loss import AdjustedLoss
 
 LOCAL_STEPS = 500
 _OFFSET_COUNT = 2**22
-_MIN_SLEEP_SECONDS = 0.02
 
 
 def load_weights(model, weights):
@@ -27,47 +25,38 @@ class Workload:
     def __init__(self, options):
         self.initial_weights = np.empty(0, np.float32)
         if options.train:
-            self.task = create_task(
-                "mixture", worker_count=options.workers, site_count=options.sites, seed=options.seed
-            )
-            self.initial_weights = parameters_to_vector(self.task.create_model().parameters()).detach().numpy()
-            prepare_for_fork(self.task)
+            self.data = TrainingData("mixture", options.workers, options.sites, options.seed)
+            self.initial_weights = parameters_to_vector(self.data.task.create_model().parameters()).detach().numpy()
         self.weight_count = len(self.initial_weights)
         self.parameter_count = max(options.parameters, self.weight_count)
         self.noise = np.random.default_rng(1).standard_normal(self.parameter_count + _OFFSET_COUNT, np.float32)
         self.noise *= 1e-3
 
     def compute_accuracy(self, weights):
-        model, (inputs, labels) = self.task.create_model(), self.task.held_out
+        model = self.data.task.create_model()
         load_weights(model, weights)
-        with torch.no_grad():
-            return (model(inputs).argmax(dim=1) == labels).float().mean().item()
+        return self.data.evaluate_model(model)["accuracy"]
 
 
 class Trainer:
     """One worker's shard, model and optimizer."""
 
-    def __init__(self, options, task, index):
-        self._options, self._task = options, task
-        self._generator = np.random.default_rng([options.seed, 4, index])
-        self._inputs, self._labels = task.get_shard(index)
-        self._model = task.create_model()
-        self._optimizer = task.create_optimizer(self._model)
+    def __init__(self, options, data, index):
+        self._options, self._task, self._batches = options, data.task, data.iterate_batches(index)
+        self._model = data.task.create_model()
+        self._optimizer = data.task.create_optimizer(self._model)
         self._criterion = torch.nn.CrossEntropyLoss()
         if options.adjusted_loss:
-            class_counts = self._labels.bincount(minlength=task.class_count)
-            self._criterion = AdjustedLoss(self._criterion, class_counts, task.class_shares)
+            self._criterion = AdjustedLoss(self._criterion, data.class_counts[index], data.class_counts.sum(axis=0))
 
     def iterate_steps(self, round_number, weights):
         """Takes one optimizer step per iteration, starting from `weights`."""
         load_weights(self._model, weights)
         factor = self._task.get_learning_rate_factor((round_number - 1) / self._options.round_count)
-        self._optimizer.param_groups[0]["lr"] = factor * self._task.definition.learning_rate
-        sample_count = LOCAL_STEPS * self._task.batch_size
-        epochs = [self._generator.permutation(len(self._labels)) for _ in range(0, sample_count, len(self._labels))]
-        for batch in torch.from_numpy(np.concatenate(epochs)[:sample_count]).view(LOCAL_STEPS, -1):
+        self._optimizer.param_groups[0]["lr"] = factor * self._options.learning_rate
+        for inputs, labels in itertools.islice(self._batches, LOCAL_STEPS):
             self._optimizer.zero_grad()
-            self._criterion(self._model(self._inputs[batch]), self._labels[batch]).backward()
+            self._criterion(self._model(inputs), labels).backward()
             self._optimizer.step()
             yield
 
@@ -81,28 +70,22 @@ class Replica:
     def __init__(self, options, workload, store, index):
         self._options, self._workload, self._store, self._index = options, workload, store, index
         self._generator = np.random.default_rng(index)
-        self._trainer = Trainer(options, workload.task, index) if options.train else None
+        self._trainer = Trainer(options, workload.data, index) if options.train else None
+        self._slowdown_index = workload.data.slowdown_indices[index] if options.train else index
         self._weights, self._velocity = workload.initial_weights.copy(), np.zeros_like(workload.initial_weights)
         self._padding = np.ones(workload.parameter_count - workload.weight_count, np.float32)
 
     def compute_update(self, round_number, update):
         """Runs the round's local steps and writes their sum to `update`."""
         options, noise, started = self._options, self._workload.noise, time.monotonic()
+        slowdown = get_relative_slowdown(options.workers, round_number, options.seed, self._slowdown_index)
+        pacer = StepPacer(options.compute_seconds / LOCAL_STEPS, slowdown if options.stragglers else 1.0)
         # A term common to all workers keeps the average from vanishing, which would weaken its check.
         np.add(noise[: len(update)], noise[self._generator.integers(_OFFSET_COUNT) :][: len(update)], out=update)
         steps = self._trainer.iterate_steps(round_number, self._weights) if self._trainer else range(LOCAL_STEPS)
-        slowdowns = get_slowdowns(options.workers, round_number, options.seed)
-        slowdown = slowdowns[self._index] / np.median(slowdowns) if options.stragglers else 1.0
-        work_seconds, step_count, awake_since = 0.0, 0, time.monotonic()
         for step_count, _ in enumerate(steps, 1):
-            work_seconds += time.monotonic() - awake_since
-            due_seconds = slowdown * max(options.compute_seconds * step_count / LOCAL_STEPS, work_seconds)
-            is_last = step_count == LOCAL_STEPS or due_seconds >= options.deadline_seconds
-            if (delay := started + due_seconds - time.monotonic()) > (0 if is_last else _MIN_SLEEP_SECONDS):
-                time.sleep(delay)
-            if is_last:
+            if pacer.finish_step(step_count) >= options.deadline_seconds:
                 break
-            awake_since = time.monotonic()
         if self._trainer:
             update[: len(self._weights)] = self._trainer.get_weights() - self._weights
         contribution = Contribution(step_count, time.monotonic() - started, sample_values(update))

@@ -1,0 +1,64 @@
+"""The data, batches and stragglers of the simulator, for worker processes that really train."""
+
+import time
+
+import numpy as np
+import torch
+
+from benchmarks.simulation.cluster import Simulation
+from benchmarks.simulation.problem import Scenario
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.demo.stragglers import get_slowdowns
+from pullpush.demo.tasks import create_task
+from pullpush.demo.training import prepare_for_fork
+
+_MIN_SLEEP_SECONDS = 0.02
+
+
+class TrainingData:
+    """One draw of a task. Create it before forking, so that a host's workers share it."""
+
+    def __init__(self, name, worker_count, site_count, seed):
+        fleet = {"worker_count": worker_count, "site_count": site_count, "seed": seed}
+        self.task = create_task(name, **fleet)
+        simulation = Simulation(Scenario(task=name, **fleet), AlgorithmSettings())
+        self.problem, self.slowdown_indices = simulation.problem, simulation._slowdown_indices
+        self.class_counts = self.problem.count_classes()
+        prepare_for_fork(self.task)
+
+    def iterate_batches(self, index):
+        """Yields worker `index`'s batches without end, drawn with replacement."""
+        generator = np.random.default_rng([self.task.seed, 4, index])
+        inputs, labels = self.problem.shards[index]
+        while True:
+            for rows in generator.integers(len(labels), size=(64, self.task.batch_size)):
+                yield torch.from_numpy(inputs[rows]), torch.from_numpy(labels[rows])
+
+    def evaluate_model(self, model):
+        """Returns the held-out loss, and accuracies in percent."""
+        return self.problem.evaluate(model.eval())
+
+
+def get_relative_slowdown(worker_count, round_number, seed, index):
+    """Returns one worker's time per step as a multiple of the median worker's."""
+    slowdowns = get_slowdowns(worker_count, round_number, seed)
+    return slowdowns[index] / np.median(slowdowns)
+
+
+class StepPacer:
+    """Stretches one round's steps to `slowdown` times `step_seconds`, or times their own duration if that is longer."""
+
+    def __init__(self, step_seconds, slowdown):
+        self._step_seconds, self._slowdown = step_seconds, slowdown
+        self._started_at = self._awake_since = time.monotonic()
+        self._work_seconds = 0.0
+
+    def finish_step(self, step_count):
+        """Sleeps if the round is ahead of its pace. Returns the seconds into the round at which the step is due."""
+        now = time.monotonic()
+        self._work_seconds += now - self._awake_since
+        due_seconds = self._slowdown * max(self._step_seconds * step_count, self._work_seconds)
+        if (delay := self._started_at + due_seconds - now) > _MIN_SLEEP_SECONDS:
+            time.sleep(delay)
+        self._awake_since = time.monotonic()
+        return due_seconds
