@@ -45,8 +45,8 @@ def read_log(cluster, name):
     return cluster.processes[name].log_path.read_text()
 
 
-def list_old_directories(cluster, name):
-    return list(cluster.config.resolve_path("data").glob(f"{name}.old-*"))
+def get_old_directory(cluster, name):
+    return cluster.config.resolve_path("data", f"{name}.old")
 
 
 def check_rejoined_as_learner(cluster, name, old_id):
@@ -66,12 +66,18 @@ def find_follower(cluster):
     )
 
 
-def test_intact_member_keeps_its_id_and_an_empty_one_rejoins_as_a_learner(cluster):
+def test_member_keeps_its_id_and_data_if_the_others_have_no_quorum(cluster):
     name, old_id = find_follower(cluster)
-    cluster.processes[name].kill()
+    cluster.stop()
+    cluster.processes[name].start()
+    wait_until(lambda: EtcdGateway.is_listening(cluster.config.servers[name]))
     cluster.start()
     assert get_status(cluster, name)["header"]["member_id"] == old_id
+    assert commit_round(cluster) == 2
 
+
+def test_member_with_an_empty_disk_rejoins_as_a_learner(cluster):
+    name, old_id = find_follower(cluster)
     cluster.processes[name].kill()
     shutil.rmtree(cluster.config.get_data_directory(name))
     cluster.start()
@@ -80,7 +86,9 @@ def test_intact_member_keeps_its_id_and_an_empty_one_rejoins_as_a_learner(cluste
     assert commit_round(cluster) == 2
 
 
-def test_member_with_an_old_disk_moves_it_aside_and_rejoins(cluster, tmp_path):
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_member_with_an_old_disk_never_votes_under_its_old_id(cluster, tmp_path, is_leader):
+    """The leader that replaces it does not know what the member had acknowledged, so etcd itself accepts the disk."""
     name, old_id = find_follower(cluster)
     directory, process = cluster.config.get_data_directory(name), cluster.processes[name]
     process.send_signal(signal.SIGSTOP)
@@ -88,13 +96,17 @@ def test_member_with_an_old_disk_moves_it_aside_and_rejoins(cluster, tmp_path):
     process.send_signal(signal.SIGCONT)
     commit_round(cluster)
     cluster.wait_until_ready()
+    statuses = {each: get_status(cluster, each) for each in ("etcd-0", "etcd-1", "etcd-2")}
+    leader = next(each for each, status in statuses.items() if status["leader"] == status["header"]["member_id"])
+    if is_leader and leader != name:
+        call_member(cluster, leader, "maintenance/transfer-leadership", {"targetID": old_id})
     process.kill()
     shutil.rmtree(directory)
     shutil.move(tmp_path / "backup", directory)
     cluster.start()
+    assert get_status(cluster, name)["header"]["member_id"] != old_id
     check_rejoined_as_learner(cluster, name, old_id)
-    assert "is out of range" in read_log(cluster, name)
-    assert any(list_old_directories(cluster, name)[-1].glob("member/wal/*.wal"))
+    assert any(get_old_directory(cluster, name).glob("member/wal/*.wal"))
 
 
 def test_damaged_disk_is_moved_aside_only_once_the_others_have_a_quorum(cluster):
@@ -104,18 +116,17 @@ def test_damaged_disk_is_moved_aside_only_once_the_others_have_a_quorum(cluster)
     with wal_path.open("r+b") as file:
         file.seek(40)
         file.write(b"\xff" * 64)
-    old_directories = list_old_directories(cluster, name)
+    inode = wal_path.stat().st_ino
     cluster.processes[name].start()
-    assert cluster.processes[name].wait() != 0
-    assert list_old_directories(cluster, name) == old_directories
+    wait_until(lambda: "rejoins once the others have a quorum" in read_log(cluster, name))
+    assert wal_path.stat().st_ino == inode
 
-    others = [process for process in cluster.processes.values() if process.name != name]
-    for process in others:
-        process.start()
+    for process in cluster.processes.values():
+        if process.name != name:
+            process.start()
     assert commit_round(cluster) == 2
-    cluster.start()
     check_rejoined_as_learner(cluster, name, old_id)
-    assert len(list_old_directories(cluster, name)) == len(old_directories) + 1
+    assert (get_old_directory(cluster, name) / "member/wal" / wal_path.name).stat().st_ino == inode
 
 
 def test_majority_of_empty_disks_waits_for_the_operator_and_loses_no_round(cluster):
@@ -134,7 +145,7 @@ def test_majority_of_empty_disks_waits_for_the_operator_and_loses_no_round(clust
 
     run_pullpush("reset-etcd", cluster.config.path)
     check_rejoined_as_learner(cluster, "etcd-2", old_id)
-    assert list_old_directories(cluster, "etcd-2")
+    assert get_old_directory(cluster, "etcd-2").exists()
     assert commit_round(cluster) == 2
     with Client(cluster.config.path) as client:
         assert list(client.verify())[1] == head

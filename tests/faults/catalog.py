@@ -190,7 +190,6 @@ def _restore_old_disks(role, count, cluster, generator):
     for directory in directories:
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)
-    cluster.supervised.update(names if role == "etcd" else [])
     cluster.start(*names)
     yield " ".join(names)
 
@@ -218,7 +217,6 @@ def _orphan_record(cluster, generator):
 def _fail_etcd_writes(cluster, generator):
     name = generator.choice(cluster.get_names("etcd"))
     (etcd,) = psutil.Process(cluster.processes[name].pid).children()
-    cluster.supervised.add(name)
     etcd.rlimit(psutil.RLIMIT_FSIZE, (0, 0))
     yield name
 
@@ -263,7 +261,6 @@ def _damage_etcd(cluster, generator):
         "r+b"
     ) as file:
         file.truncate(generator.randrange(4096))
-    cluster.supervised.add(name)
     cluster.start(name)
     yield name
 

@@ -1,6 +1,7 @@
-"""Runs one etcd member, and lets it rejoin as a learner when its disk is empty, old or damaged.
+"""Runs one etcd member, which rejoins as a learner at every start at which the others have a quorum.
 
-A member that forgot its votes and acknowledgements must not vote under its old id. journal/etcd-membership.md.
+An old disk cannot be told from a current one, and a member that forgot its votes and acknowledgements must not vote
+under its old id. journal/etcd-membership.md.
 Usage: python -m pullpush.cli.etcd_member CLUSTER_FILE MEMBER_NAME
 """
 
@@ -14,7 +15,6 @@ import subprocess
 import sys
 import time
 from collections.abc import Mapping, Sequence
-from datetime import UTC, datetime
 from pathlib import Path
 
 from yarl import URL
@@ -32,6 +32,7 @@ from pullpush.protocol.transport import Transport
 MIN_FREE_BYTES = 256 * 2**20
 _POLL_SECONDS = 0.1
 _HEALTHY_POLL_SECONDS = 2.0
+_ELECTION_SECONDS = 5.0
 _TIMING_FLAGS = ("--heartbeat-interval=100", "--election-timeout=1000", "--pre-vote")
 
 
@@ -69,7 +70,7 @@ class EtcdMember:
         self._last_message = ""
 
     def run(self) -> int:
-        """Runs etcd until a signal ends it or it fails with no cluster to rejoin. Returns its exit code."""
+        """Runs etcd until a signal ends it, or it fails before it has any data. Returns its exit code."""
         while True:
             self._check_resources()
             flags = self._wait_for_start_flags()
@@ -78,11 +79,14 @@ class EtcdMember:
                     is_superseded = self._monitor(process)
                 finally:
                     process.kill()
-            # While the others have no quorum, this disk may be the only way to get one.
-            if not is_superseded and (process.returncode < 0 or not self._find_quorum_peer()):
-                return abs(process.returncode)
-            self._check_resources()
-            self._move_directory_aside()
+            if not is_superseded:
+                if process.returncode < 0 or not (self._has_data() or self._find_quorum_peer()):
+                    return abs(process.returncode)
+                self._log(f"etcd exited with code {process.returncode}; it rejoins once the others have a quorum")
+                time.sleep(_HEALTHY_POLL_SECONDS)
+
+    def _has_data(self) -> bool:
+        return any(self.directory.glob("member/wal/*.wal"))
 
     def _log(self, message: str) -> None:
         if message != self._last_message:
@@ -113,18 +117,19 @@ class EtcdMember:
                 self._reset_path.unlink()
                 self._log("starting a new etcd cluster, as `pullpush reset-etcd` requested")
                 return _get_bootstrap_flags({self.spec.name: _get_peer_url(self.spec)}, "new", secrets.token_hex(8))
-            if any(self.directory.glob("member/wal/*.wal")):
-                return []
-            self._move_directory_aside()
             try:
-                self.config = Config.load(self.config.path)
-                if peer := self._find_quorum_peer():
+                with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
+                    self.config = Config.load(self.config.path)
+                if peer := self._wait_for_election():
                     return _get_bootstrap_flags(self._add_as_learner(peer), "existing")
+                if self._has_data():
+                    return []  # While the others have no quorum, this disk may be the only way to get one.
                 asyncio.run(self._check_run_is_new())
+                self._move_directory_aside()
                 members = self.config.get_servers("etcd")
                 return _get_bootstrap_flags({member.name: _get_peer_url(member) for member in members}, "new")
             except PullPushError as error:
-                self._log(f"waiting with an empty disk: {error}")
+                self._log(f"waiting to start etcd: {error}")
             time.sleep(delay_seconds)
             delay_seconds = min(1.05 * delay_seconds, _HEALTHY_POLL_SECONDS)
 
@@ -144,16 +149,30 @@ class EtcdMember:
         if len(statuses) < self.config.replica_majority:
             raise UnavailableError(f"{len(statuses)} of {len(replicas)} replicas answer, and no etcd cluster does")
 
+    def _list_peers(self) -> list[ServerSpec]:
+        return [member for member in self.config.get_servers("etcd") if member.name != self.spec.name]
+
     def _find_quorum_peer(self) -> ServerSpec | None:
-        peers = [member for member in self.config.get_servers("etcd") if member.name != self.spec.name]
-        return self._gateway.find_quorum_member(peers)
+        return self._gateway.find_quorum_member(self._list_peers())
+
+    def _wait_for_election(self) -> ServerSpec | None:
+        """Returns a peer with a quorum. Peers that are enough for one first get the time to elect a leader."""
+        peers, deadline = self._list_peers(), time.monotonic() + _ELECTION_SECONDS
+        while not (peer := self._find_quorum_peer()) and time.monotonic() < deadline:
+            if 2 * sum(map(self._gateway.is_listening, peers)) <= len(peers) + 1:
+                break
+            time.sleep(_POLL_SECONDS)
+        return peer
 
     def _add_as_learner(self, peer: ServerSpec) -> dict[str, str]:
-        """Replaces this member's old id with a learner's. Returns the peer URL of every member by name."""
-        url = _get_peer_url(self.spec)
-        for member in self._gateway.call(peer, "cluster/member/list", {})["members"]:
-            if member.get("name") == self.spec.name or url in member["peerURLs"]:
-                self._gateway.call(peer, "cluster/member/remove", {"ID": member["ID"]})
+        """Replaces this member's old id and data with a learner's. Returns the peer URL of every member by name."""
+        url, members = _get_peer_url(self.spec), self._gateway.call(peer, "cluster/member/list", {})["members"]
+        own = [member for member in members if member.get("name") == self.spec.name or url in member["peerURLs"]]
+        if any(member.get("isLearner") for member in members if member not in own):
+            raise UnavailableError("another member is still a learner, and etcd allows only one")
+        for member in own:
+            self._gateway.call(peer, "cluster/member/remove", {"ID": member["ID"]})
+        self._move_directory_aside()
         reply = self._gateway.call(peer, "cluster/member/add", {"peerURLs": [url], "isLearner": True})
         self._log("joining the etcd cluster as a learner")
         others = [member for member in reply["members"] if url not in member["peerURLs"]]
@@ -182,11 +201,13 @@ class EtcdMember:
         return False
 
     def _move_directory_aside(self) -> None:
+        """Renames the data directory, and deletes the one that an earlier call renamed."""
         if self.directory.is_dir() and any(self.directory.iterdir()):
-            target = self.directory.with_name(f"{self.spec.name}.old-{datetime.now(UTC):%Y%m%dT%H%M%S.%f}")
+            target = self.directory.with_name(f"{self.spec.name}.old")
+            shutil.rmtree(target, ignore_errors=True)
             self.directory.rename(target)
             files.sync_directory(target.parent)
-            self._log(f"etcd cannot use {self.directory}; moved it to {target}")
+            self._log(f"moved {self.directory} to {target}")
 
     def _build_command(self, flags: Sequence[str]) -> list[str]:
         client_url, peer_url = (_format_url(*address) for address in self._get_listen_addresses())
