@@ -117,7 +117,7 @@ def check_quorum(evidence):
             if earlier < 1 or (earlier in evidence.stored and worker not in evidence.stored[earlier].trusts):
                 yield f"round {number} contains a trace of worker {worker}'s work that round {earlier} did not seal"
     for event in evidence.events[Answered]:
-        if (stored := evidence.stored.get(event.round)) and event.reason != "unknown":
+        if stored := evidence.stored.get(event.round):
             is_mixed_in = event.mark in stored.marks.get(event.worker, [])
             has_no_weight = event.worker in stored.trusts and event.worker not in stored.marks
             if is_mixed_in and not event.is_included:
@@ -142,8 +142,7 @@ def _find_update_problem(evidence, stored, sent, found):
 
 
 def is_cause_named(status, outage):
-    """`starting` is the state of a new leader that still waits for the replicas."""
-    return status.state in ("paused", "starting") and re.search(_CAUSES[outage], status.reason)
+    return status.state == "paused" and re.search(_CAUSES[outage], status.reason)
 
 
 def check_pause(evidence):

@@ -80,8 +80,6 @@ class FaultCluster:
         self.events, self.head_round, self.status = [], -1, None
         self.damaged_files = {}
         """The original content of each file that a replica has yet to repair."""
-        self.supervised = set()
-        """etcd members with a broken or old disk. They exit if they reach no quorum, and must then be restarted."""
         self._history, self._started = HistoryReader(config.resolve_path("history")), set()
 
     def __enter__(self):
@@ -181,9 +179,7 @@ class FaultCluster:
             elif isinstance(event, StatusRead):
                 self.status = event
         for name in sorted(self._started):
-            if (code := self.processes[name].get_exit_code()) and name in self.supervised:
-                self.start(name)
-            elif code:
+            if (code := self.processes[name].get_exit_code()) or (code == 0 and name in self.config.servers):
                 self._started.remove(name)
                 self.recorder.record(Crashed(error=f"{name} exited with code {code}"))
 
@@ -223,7 +219,7 @@ class FaultCluster:
         self.wait_until(lambda: not any(each.is_running for each in processes), "every worker and reader exits")
 
     def get_leader(self):
-        return self.wait_for_event(StatusRead, lambda status: status.state != "starting", "a coordinator leads").leader
+        return self.wait_for_event(StatusRead, lambda status: status.has_head, "a coordinator leads").leader
 
     def get_etcd_leader(self):
         gateway, members = EtcdGateway(self.config), self.config.get_servers("etcd")
@@ -265,7 +261,6 @@ class FaultCluster:
         first_index = len(self.events)
         self.wait_for_replicas()
         self.wait_for_etcd()
-        self.supervised.clear()
 
         def get_absent_workers():
             present = {each.actor for each in self.events[first_index:] if getattr(each, "is_included", False)}

@@ -1,12 +1,15 @@
-"""Deliberate defects, applied inside forked processes, which show that each check can fail."""
+"""Deliberate defects, applied inside forked processes, which show that each check can fail or widen a race."""
 
+import asyncio
 import dataclasses
 import math
 import os
+import threading
 
 import msgspec
 
 from pullpush.config import Config
+from pullpush.server import attempt
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.chain import Chain
 from pullpush.server.etcd_log import EtcdLog
@@ -79,3 +82,29 @@ def lower_quorum(name):
 def accept_one_replica(name):
     if name.startswith("coordinator"):
         Config.replica_majority = 1
+
+
+def delay_loading(name):
+    """replica-0 answers for 3 s before it has read its disk."""
+    load = Chain.load
+
+    async def load_late(self):
+        await asyncio.sleep(3)
+        await load(self)
+
+    if name == "replica-0":
+        Chain.load = load_late
+
+
+def hang_in_long_round(name):
+    """Rounds are estimated at 1,000 s. Worker 0 stays connected, but never finishes round 3."""
+    finish_round = ArrayWorker.finish_round
+
+    def finish_or_hang(self, *arguments):
+        if self.verified_commit.round == 2:
+            threading.Event().wait()
+        return finish_round(self, *arguments)
+
+    attempt.estimate_deadline = lambda headers: 1000.0
+    if name == "worker-0":
+        ArrayWorker.finish_round = finish_or_hang

@@ -55,6 +55,8 @@ class Answered(Event):
 
 class StatusRead(Event, kw_only=True):
     leader: str = ""
+    has_head: bool = True
+    """False while a new leader has not recovered the run."""
     state: str
     reason: str
 

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from tests.faults import defects
-from tests.faults.checker import find_violations
+from tests.faults.checker import find_violations, is_cause_named
 from tests.faults.cluster import FaultCluster
 from tests.faults.history import Answered, StatusRead
 from tests.faults.injector import inject_fault
@@ -24,6 +24,39 @@ def test_worker_paused_across_two_commits_is_not_told_that_its_included_update_w
         cluster.start("worker-0")
         cluster.wait_until_healthy()
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_worker_paused_across_a_snapshot_and_a_change_of_leader_is_told_its_outcome(tmp_path):
+    with FaultCluster(tmp_path, is_uniform=True, snapshot_interval=2) as cluster:
+        cluster.start_all()
+        cluster.stop_at_point("replica-0", "preparing")
+        cluster.stop_at_point("replica-1", "preparing")
+        cluster.pause("worker-0")
+        cluster.start("replica-0", "replica-1")
+        cluster.wait_for_rounds(5)
+        cluster.kill(cluster.get_leader())
+        cluster.wait_for_rounds(2)
+        cluster.start("worker-0")
+        cluster.wait_until_healthy()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_new_leader_does_not_wait_a_whole_deadline_again(tmp_path):
+    with FaultCluster(tmp_path, is_uniform=True, defects=[defects.hang_in_long_round]) as cluster:
+        cluster.start(*cluster.processes)
+        cluster.wait_until(lambda: cluster.head_round >= 2, "round 2 is committed")
+        cluster.kill(cluster.get_leader())
+        cluster.wait_until(lambda: cluster.head_round >= 3, "round 3 is committed")
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_leader_elected_without_a_storage_majority_reports_a_pause(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        cluster.kill(cluster.get_leader(), "replica-0", "replica-1")
+        cluster.wait_for_event(
+            StatusRead, lambda status: not status.has_head and is_cause_named(status, "storage"), "the cause is named"
+        )
 
 
 def test_restarted_worker_is_not_told_that_its_second_update_was_included(tmp_path):
@@ -87,6 +120,20 @@ def test_empty_replica_and_empty_log_do_not_fork_the_run(tmp_path, is_empty_repl
         cluster.start(*set(cluster.get_names()) - {"replica-0"})
         cluster.wait_for_event(StatusRead, lambda status: True, "a coordinator is elected")
         time.sleep(3)
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_replica_that_has_not_read_its_disk_is_not_taken_for_an_empty_one(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.delay_loading]) as cluster:
+        cluster.start_all()
+        cluster.kill("replica-2")
+        cluster.wait_for_rounds(3)
+        cluster.kill(*cluster.get_names())
+        cluster.remove_disk("replica-1")
+        cluster.reset_etcd()
+        cluster.start(*set(cluster.get_names()) - {"replica-0"})
+        cluster.wait_for_event(StatusRead, lambda status: True, "a coordinator is elected")
         cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}
 

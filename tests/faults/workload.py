@@ -101,7 +101,8 @@ def run_reader(config, history_directory, name, interval_seconds):
 
     def poll_status(client):
         status = client.get_status()
-        recorder.record(StatusRead(leader=status.leader, state=status.state, reason=status.reason))
+        has_head = status.head is not None
+        recorder.record(StatusRead(leader=status.leader, has_head=has_head, state=status.state, reason=status.reason))
 
     def reread_model(client):
         head_round = client.get_head().round

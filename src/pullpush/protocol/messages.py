@@ -36,8 +36,7 @@ class Announcement(Struct, frozen=True, kw_only=True):
     epoch: int
     head: Commit
     sealed_nonce: str | None = None
-    """The nonce of the receiving worker's newest contribution that is in a commit, from `first_known_round` on."""
-    first_known_round: int = 0
+    """The nonce of the receiving worker's newest contribution that is in a commit."""
     placement: Placement
     remaining_seconds: float | None = None
     """Time until contributions are due; None while there is no deadline."""

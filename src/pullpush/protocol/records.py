@@ -84,6 +84,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sealed: tuple[SealedContribution, ...] = ()
     refusals: dict[int, str] = {}
     """The last reason for each worker that was refused and is not in `sealed`."""
+    earlier_nonces: dict[int, str] = {}
+    """For each worker that is not in `sealed`, the nonce of its newest contribution in an earlier round."""
     revoked: tuple[int, ...] = ()
     next_deadline_seconds: float | None = None
     manifest: Manifest | None = None

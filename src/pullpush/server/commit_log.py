@@ -1,6 +1,7 @@
 """The commit log decides who leads and which record is the head. Replicas keep the older records."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Set
 
 from pullpush.errors import PullPushError
 from pullpush.protocol.records import Record
@@ -21,8 +22,8 @@ class CommitLog(ABC):
     """Every operation is linearizable. One that raises UnavailableError may still have taken effect."""
 
     @abstractmethod
-    async def acquire_leadership(self, name: str) -> int | None:
-        """Returns a new epoch, unless another coordinator holds the lease."""
+    async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
+        """Returns a new epoch, unless another coordinator that is not in `lost` holds the lease."""
 
     @abstractmethod
     async def renew_leadership(self, epoch: int) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 
 import msgspec
@@ -14,8 +15,9 @@ from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signa
 from pullpush.protocol.messages import JoinReply, RunStatus, WorkerReport
 from pullpush.protocol.sources import ReplicaSource
 from pullpush.server.commit_log import LEASE_SECONDS, DeposedError
-from pullpush.server.leader import Leader
+from pullpush.server.leader import PAUSE_SECONDS, Leader
 from pullpush.server.log_factory import open_commit_log
+from pullpush.server.peer_watch import PeerWatch
 from pullpush.server.recovery import RunState, recover_run
 from pullpush.server.replica_group import ReplicaGroup
 from pullpush.server.service import Call, Service
@@ -39,7 +41,10 @@ class Coordinator(Service):
         self._source = ReplicaSource(self.transport, self.spec.site)
         self._replicas = ReplicaGroup(self.transport)
         self._leader: Leader | None = None
+        self._watch = PeerWatch(self.transport, name)
         self._is_elected = False
+        self._paused_at = math.inf
+        """When a recovery that is still running counts as a pause."""
         self._problem = "starting"
         self._failure: str | None = None
         self._connected: set[int] = set()
@@ -50,15 +55,19 @@ class Coordinator(Service):
         self.add_route("join", self._handle_join, ["worker"])
         self.add_route("status", self._handle_status, ["operator"])
         self.add_route("revoke", self._handle_revoke, ["operator"])
+        self.add_route("suspects", self._handle_suspects, ["coordinator"])
 
     async def run(self) -> None:
+        await race(self._watch.run(), self._campaign())
+
+    async def _campaign(self) -> None:
         while True:
             try:
-                epoch = await self._log.acquire_leadership(self.name)
+                epoch = await self._log.acquire_leadership(self.name, self._watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:
                     _logger.info("leading in epoch %d", epoch)
-                    self._is_elected = True
+                    self._is_elected, self._paused_at = True, time.monotonic() + PAUSE_SECONDS
                     await race(self._renew_lease(epoch), self._lead(epoch))
             except (DeposedError, UnavailableError) as error:
                 if self._problem != str(error):
@@ -88,7 +97,7 @@ class Coordinator(Service):
             try:
                 return await recover_run(self.config, self._log, self._replicas, self._source, epoch)
             except TRANSIENT_ERRORS as error:
-                self._problem, self._failure = str(error), None
+                self._problem, self._failure, self._paused_at = str(error), None, -math.inf
                 await asyncio.sleep(RETRY_SECONDS)
             except ConfigError as error:
                 if self._failure != str(error):
@@ -163,7 +172,7 @@ class Coordinator(Service):
             return self._get_leader().get_status()
         return RunStatus(
             leader=self.name,
-            state="failed" if self._failure else "starting",
+            state="failed" if self._failure else "paused" if time.monotonic() > self._paused_at else "starting",
             reason=self._failure or (self._replicas.describe_wait() if self._replicas.pending else self._problem),
             head=None,
             rounds=self.config.run.rounds,
@@ -175,6 +184,9 @@ class Coordinator(Service):
             revoked=[],
             remaining_seconds=None,
         )
+
+    async def _handle_suspects(self, call: Call) -> set[str]:
+        return self._watch.suspects
 
     async def _handle_revoke(self, call: Call) -> bool:
         worker, leader = await call.read_message(int), self._get_leader()

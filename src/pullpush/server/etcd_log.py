@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from base64 import b64decode, b64encode
+from collections.abc import Set
 from typing import Any
 
 import aiohttp
@@ -86,9 +87,9 @@ class EtcdLog(CommitLog):
         entry: dict[str, Any] = (await self._post("kv/range", {"key": key})).get("kvs", [{}])[0]
         return entry
 
-    async def acquire_leadership(self, name: str) -> int | None:
+    async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         entry = await self._read(_LEADER)
-        if entry and entry["value"] != _encode(name):
+        if entry and entry["value"] not in map(_encode, (name, *lost)):
             return None
         self._lease = (await self._post("lease/grant", {"TTL": LEASE_SECONDS}))["ID"]
         transaction = {
@@ -96,7 +97,11 @@ class EtcdLog(CommitLog):
             "success": [{"request_put": {"key": _LEADER, "value": _encode(name), "lease": self._lease}}],
         }
         reply = await self._post("kv/txn", transaction)
-        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
+        if not reply.get("succeeded"):
+            return None
+        if entry:  # A predecessor that is still alive then fails its next renewal.
+            start_task(self._post("lease/revoke", {"ID": entry["lease"]}))
+        return int(reply["header"]["revision"])
 
     async def renew_leadership(self, epoch: int) -> bool:
         reply = await self._post("lease/keepalive", {"ID": self._lease})

@@ -29,12 +29,14 @@ from pullpush.server.fleet import Fleet
 from pullpush.server.placement import place_slices
 from pullpush.server.recovery import RunState, commit_record
 from pullpush.server.replica_group import ReplicaGroup
-from pullpush.server.round_state import RoundState
+from pullpush.server.round_state import DEADLINE_FACTOR, RESEND_SECONDS, RoundState
 from pullpush.server.service import Service
 
 LINK_TIMEOUT_SECONDS = 0.7
 """How long a new leader waits for all aggregators before it places the slices on those that answered."""
 REDUCE_TIMEOUT_SECONDS = 60.0
+EXCHANGE_SLACK_SECONDS = 2.5
+"""An exchange between sites is given up after this long plus thrice its usual time, well before TCP reports a cut."""
 EXCLUSION_SECONDS = 15.0
 PIN_SECONDS = 300.0
 """How long owners stay in the leader's site after a failed exchange, which may mean a cut between two other sites."""
@@ -65,6 +67,8 @@ class Leader:
         )
         self.changed = Signal()
         self._round_seconds: deque[float] = deque(maxlen=9)
+        self._exchange_seconds: deque[float] = deque(maxlen=9)
+        self._first_round = run.head.round + 1
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
         self._pinned_until = 0.0
@@ -86,7 +90,6 @@ class Leader:
             epoch=self._epoch,
             head=self.run.head.commit,
             sealed_nonce=self.run.sealed_nonces.get(worker),
-            first_known_round=self.run.first_known_round,
             placement=self._round.placement,
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             attempt=self._attempt_id,
@@ -201,6 +204,8 @@ class Leader:
             if state.config is not config:
                 state.config = config
                 self._update_placement()
+            if state.number == self._first_round:
+                self._shorten_inherited_deadline()
             had_deadline = state.deadline_at is not None
             verdict = state.decide(
                 time.monotonic(), fleet.connected, fleet.get_expected(state.number, self.run.revoked)
@@ -218,6 +223,16 @@ class Leader:
                 )
             await self.changed.wait(min(verdict.wait_seconds or 1, 1))
 
+    def _shorten_inherited_deadline(self) -> None:
+        """The round may have opened long before this term. Once the median worker has delivered, it is nearly due."""
+        state, config, estimate = self._round, self._config, self.run.head.next_deadline_seconds
+        if estimate is None or config.run.deadline_seconds or state.deadline_at is None:
+            return
+        due_at = time.monotonic() + RESEND_SECONDS + (DEADLINE_FACTOR - 1) * estimate
+        if len(state.contributions) > config.worker_count // 2 and due_at < state.deadline_at:
+            state.deadline_at = due_at
+            self._announce()
+
     async def _commit_round(self) -> None:
         state, run = self._round, self.run
         while True:
@@ -234,6 +249,8 @@ class Leader:
         self._reason = f"committing round {attempt.round} in the commit log"
         round_seconds = statistics.median([*self._round_seconds, stored_at - self._opened_at])
         record = attempt.create_record(reply, state.refusals, run.revoked, round_seconds)
+        earlier_nonces = {worker: nonce for worker, nonce in run.sealed_nonces.items() if worker not in attempt.sealed}
+        record = msgspec.structs.replace(record, earlier_nonces=earlier_nonces)
         await commit_record(self._log, self._replicas, self._epoch, run.head, record)
         now = time.monotonic()
         self._round_seconds.append(now - self._opened_at)
@@ -258,19 +275,27 @@ class Leader:
 
     async def _try_storing(self, attempt: Attempt) -> PrepareReply | None:
         """Returns the majority's reply, or None if the attempt had to be abandoned."""
-        orders = attempt.plan_reduction()
+        orders, started_at = attempt.plan_reduction(), time.monotonic()
         incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
 
         async def reduce(name: str, plan: ReducePlan) -> None:
             try:
                 await self._service.transport.call(name, "/reduce", plan, bool, idle_seconds=REDUCE_TIMEOUT_SECONDS)
             except TRANSIENT_ERRORS:
-                self._pinned_until = time.monotonic() + PIN_SECONDS
                 self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
                 raise
 
         async def watch_aggregators() -> PrepareReply:
-            await gather_all(reduce(name, plan) for name, plan in orders)
+            timeout_seconds = None
+            if self._exchange_seconds and started_at >= self._pinned_until:
+                timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._exchange_seconds)
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    await gather_all(reduce(name, plan) for name, plan in orders)
+            except TimeoutError:
+                raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s") from None
+            finally:  # The majority's reply can overtake the last aggregator's.
+                self._exchange_seconds.append(time.monotonic() - started_at)
             return await asyncio.Future()
 
         async def watch_links() -> PrepareReply:
@@ -284,6 +309,9 @@ class Leader:
             return await race(watch_aggregators(), storing, watch_links())
         except TRANSIENT_ERRORS as error:
             _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)
+            # A lost aggregator fails one attempt, and early. A cut link fails it late, or again.
+            if self._failure_count or time.monotonic() > started_at + EXCHANGE_SLACK_SECONDS:
+                self._pinned_until = time.monotonic() + PIN_SECONDS
             self._attempt_id = None
             self._failure_count += 1
             self._update_placement()

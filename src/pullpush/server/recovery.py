@@ -36,17 +36,16 @@ class RunState:
     head: Record
     history: Floats
     revoked: frozenset[int]
-    first_known_round: int
     recent_commits: list[Commit] = field(default_factory=list)
     """From the newest snapshot to the head."""
     sealed_nonces: dict[int, str] = field(default_factory=dict)
-    """By worker: its newest contribution in a round from `first_known_round` on."""
+    """By worker: its newest contribution in any committed round."""
 
     def advance(self, record: Record, history: Floats) -> None:
         """Makes `record` the head."""
         first = self.slicing.get_snapshot_round(record.round)
         self.recent_commits = [commit for commit in (*self.recent_commits, record.commit) if commit.round >= first]
-        self.sealed_nonces |= {member.worker: member.nonce for member in record.sealed}
+        self.sealed_nonces |= record.earlier_nonces | {member.worker: member.nonce for member in record.sealed}
         self.head, self.history = record, history
 
 
@@ -110,7 +109,7 @@ async def recover_run(
     first.manifest.check_config(config)
     slicing = Slicing(first.manifest)
     first_round = slicing.get_snapshot_round(head.round)
-    run = RunState(slicing, first.commit, head, history, frozenset(revoked | set(head.revoked)), first_round)
+    run = RunState(slicing, first.commit, head, history, frozenset(revoked | set(head.revoked)))
     for record in (*await source.read_records(first_round, head.round - 1), head):
         run.advance(record, history)
     return run

@@ -4,6 +4,7 @@ import asyncio
 import sqlite3
 import threading
 import time
+from collections.abc import Set
 from pathlib import Path
 from typing import Any
 
@@ -46,14 +47,16 @@ class SqliteLog(CommitLog):
         except (sqlite3.Error, OSError) as error:
             raise UnavailableError(f"the commit log {self._path} is unavailable: {error}") from error
 
-    async def acquire_leadership(self, name: str) -> int | None:
+    async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
         rows = await self._execute(
             # abs() also expires a lease from before a reboot, when the monotonic clock was ahead.
             "UPDATE log SET leader = ?1, epoch = epoch + 1, renewed_at = ?2 "
-            "WHERE leader IS NULL OR leader = ?1 OR abs(?2 - renewed_at) > ?3 RETURNING epoch",
+            "WHERE leader IS NULL OR leader IN (SELECT value FROM json_each(?4)) OR abs(?2 - renewed_at) > ?3 "
+            "RETURNING epoch",
             name,
             time.monotonic(),
             LEASE_SECONDS,
+            msgspec.json.encode([name, *lost]).decode(),
         )
         return int(rows[0][0]) if rows else None
 

@@ -42,10 +42,7 @@ class Round:
 
 @dataclass(frozen=True)
 class Outcome:
-    """Whether the commit's sealed set has this worker's contribution, and otherwise why not.
-
-    The reason is "unknown" if the worker was cut off across a change of leader and cannot learn the answer.
-    """
+    """Whether the commit's sealed set has this worker's contribution, and otherwise why not."""
 
     is_included: bool
     reason: str | None = None
@@ -162,8 +159,6 @@ class ArrayWorker:
             return Outcome(False, refusal)
         announcement = self._thread.run(self._connection.wait_for_head(number))
         is_included = self._nonce is not None and announcement.sealed_nonce == self._nonce
-        if self._nonce and announcement.first_known_round > number:
-            refusal = "unknown"
         self._catch_up(announcement.head, is_included)
         self.milestones |= {"committed": self._connection.opened_at, "verified": time.monotonic()}
         waited_seconds = time.monotonic() - stopped_at if is_included else None
