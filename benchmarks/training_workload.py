@@ -5,9 +5,7 @@ import time
 import numpy as np
 import torch
 
-from benchmarks.simulation.cluster import Simulation
-from benchmarks.simulation.problem import Scenario
-from pullpush.algorithm.settings import AlgorithmSettings
+from benchmarks.simulation.problem import Scenario, create_problem
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import create_task
 from pullpush.demo.training import prepare_for_fork
@@ -21,8 +19,8 @@ class TrainingData:
     def __init__(self, name, worker_count, site_count, seed):
         fleet = {"worker_count": worker_count, "site_count": site_count, "seed": seed}
         self.task = create_task(name, **fleet)
-        simulation = Simulation(Scenario(task=name, **fleet), AlgorithmSettings())
-        self.problem, self.slowdown_indices = simulation.problem, simulation._slowdown_indices
+        self.problem = create_problem(Scenario(task=name, **fleet))
+        self.slowdown_indices = self.problem.get_slowdown_indices(seed)
         self.class_counts = self.problem.count_classes()
         prepare_for_fork(self.task)
 

@@ -75,11 +75,7 @@ class Simulation:
             )
             for _, labels in self._shards
         ]
-        # Maps workers to slowdowns so that the persistent stragglers share classes, which a deadline can then lose.
-        lowest = np.min([get_slowdowns(len(counts), number, scenario.seed) for number in range(1, 9)], axis=0)
-        self._slowdown_indices = np.argsort(lowest)[
-            np.argsort(np.argsort(counts[:, -2:].sum(axis=1) / self._shard_sizes))
-        ]
+        self._slowdown_indices = problem.get_slowdown_indices(scenario.seed)
 
     def run(self) -> dict:
         """Runs the remaining rounds. Returns the final scores, and three lists with a value per tenth of the run.

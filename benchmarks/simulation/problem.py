@@ -10,6 +10,7 @@ from torch import nn
 
 from pullpush.algorithm.kernels import Floats, Indices
 from pullpush.demo.data import draw_class_priors
+from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import TASKS, Task, create_task
 
 Shard = tuple[Floats, Indices]
@@ -55,6 +56,12 @@ class Problem:
     def count_classes(self) -> Indices:
         """Returns the number of samples by [worker, class]."""
         return np.stack([np.bincount(labels, minlength=self.module[-1].out_features) for _, labels in self.shards])
+
+    def get_slowdown_indices(self, seed: int) -> Indices:
+        """Maps workers to slowdowns so that the persistent stragglers share classes, which a deadline can then lose."""
+        counts = self.count_classes()
+        lowest = np.min([get_slowdowns(len(counts), number, seed) for number in range(1, 9)], axis=0)
+        return np.argsort(lowest)[np.argsort(np.argsort(counts[:, -2:].sum(axis=1) / counts.sum(axis=1)))]
 
     def evaluate(self, module: nn.Module) -> dict[str, float]:
         """Returns the held-out loss and accuracies in percent."""
