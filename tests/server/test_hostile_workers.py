@@ -6,6 +6,7 @@ import threading
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 import pullpush
@@ -15,9 +16,12 @@ from pullpush.cli.local_cluster import LocalCluster
 from pullpush.config import Config, RunSettings
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import transport as transport_module
+from pullpush.protocol.concurrency import race
 from pullpush.protocol.credentials import Identity, create_credentials, create_tls_context
 from pullpush.protocol.messages import ContributionHeader
+from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, VERSION_HEADER, Transport
+from tests.faults.hostile import open_request, read_reply
 
 TENSORS = {"weight": np.zeros(512, np.float32), "count": np.zeros(1, np.int64)}
 HOSTILE = Identity("worker", "3")
@@ -157,23 +161,17 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
         assert contribute(config, header, buffers, index=1, nonce="second") == "accepted"
 
         async def drip_until_refused():
-            aggregator = config.servers[AGGREGATOR]
-            context = create_tls_context(config, Identity("worker", "2"))
-            reader, writer = await asyncio.open_connection(aggregator.host, aggregator.port, ssl=context)
-            fields = f"{VERSION_HEADER}: 1\r\n{CONTRIBUTION_HEADER}: {msgspec.json.encode(header).decode()}"
-            writer.write(
-                f"POST /contribute/0 HTTP/1.1\r\nHost: a\r\nContent-Length: 2048\r\n{fields}\r\n\r\nab".encode()
-            )
-            await writer.drain()
-            threads = [threading.Thread(target=train_honestly, args=(config, index), daemon=True) for index in (0, 1)]
-            for thread in threads:
-                thread.start()
-            reply = await reader.readuntil(b"]")
-            writer.close()
-            return reply, threads
+            text = msgspec.json.encode(header)
+            async with open_request(config, 2, AGGREGATOR, "/contribute/0", 2048, text) as (reader, writer):
+                writer.write(b"ab")
+                await writer.drain()
+                threads = [threading.Thread(target=train_honestly, args=(config, i), daemon=True) for i in (0, 1)]
+                for thread in threads:
+                    thread.start()
+                return await read_reply(reader), threads
 
         reply, threads = asyncio.run(drip_until_refused())
-        assert b'["late"' in reply
+        assert reply == "late"
         records = list(client.follow_commits(1))
         for thread in threads:
             thread.join()
@@ -191,14 +189,60 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
 
 
 def test_header_that_is_not_text_is_refused(idle_run):
-    aggregator = idle_run[0].servers[AGGREGATOR]
-    fields = f"POST /contribute/0 HTTP/1.1\r\nHost: a\r\n{VERSION_HEADER}: 1\r\n{CONTRIBUTION_HEADER}: ".encode()
+    async def send():
+        async with open_request(idle_run[0], HOSTILE.name, AGGREGATOR, "/contribute/0", header=b"\xff") as streams:
+            return await read_reply(streams[0])
+
+    assert asyncio.run(send()) == "malformed"
+
+
+def test_second_upload_of_a_slice_supersedes_a_stalled_one(idle_run):
+    config, _, header = idle_run
 
     async def send():
-        context = create_tls_context(idle_run[0], HOSTILE)
-        reader, writer = await asyncio.open_connection(aggregator.host, aggregator.port, ssl=context)
-        writer.write(fields + b"\xff\r\n\r\n")
-        with contextlib.closing(writer):
-            return await reader.readuntil(b'",')
+        arguments = config, 2, AGGREGATOR, "/contribute/0", 2048, msgspec.json.encode(header)
+        async with open_request(*arguments) as (first, _), open_request(*arguments) as (second, _):
+            return await race(read_reply(first), read_reply(second))
 
-    assert asyncio.run(send()).endswith(b'["malformed",')
+    assert asyncio.run(send()) == "superseded"
+
+
+def test_worker_that_is_not_in_the_cluster_file_is_refused(idle_run):
+    config, _, header = idle_run
+    workers = (msgspec.structs.replace(config.document.workers[0], count=5),)
+    create_credentials(Config(msgspec.structs.replace(config.document, workers=workers), config.path))
+    assert contribute(config, header, create_payload(), identity=Identity("worker", "4")) == "unknown-worker"
+
+
+def test_unread_downloads_and_truncated_uploads_pin_little_memory(tmp_path):
+    """The 20 snapshots take 336 MB, and the 20 uploads 168 MB."""
+    tensors = {"weight": np.zeros(2**21, np.float32)}
+    run = RunSettings(rounds=21, local_steps=10, quorum=1, snapshot_interval=1)
+    algorithm = AlgorithmSettings(rule="mean", upload_bits=32)
+    with LocalCluster.create(tmp_path, run, worker_count=1, algorithm=algorithm) as cluster:
+        config = cluster.config
+        pullpush.save_model(cluster.initial_model_path, tensors)
+        cluster.start()
+        with pullpush.ArrayWorker(tensors, config.path, index=0) as worker, pullpush.Client(config.path) as client:
+            while worker.begin_round().number <= 20:
+                worker.finish_round(10, 0.0)
+            commits = [record.commit for record in client.get_records(1)]
+            fields = {"run_id": client.get_manifest().run_id, "parent_hash": commits[-1].model_hash, "nonce": "a"}
+        header = ContributionHeader(**fields, round=21, steps=10, train_seconds=1, projected_seconds=1)
+        process = psutil.Process(cluster.processes[AGGREGATOR].pid)
+        initial_bytes = process.memory_info().rss
+
+        async def send():
+            async with contextlib.AsyncExitStack() as stack:
+                for commit in commits:
+                    path = get_blob_path("snapshot", commit.round, commit.attempt, 0)
+                    await stack.enter_async_context(open_request(config, 0, AGGREGATOR, path))
+                for _ in commits:
+                    arguments = config, 0, AGGREGATOR, "/contribute/0", 2**23, msgspec.json.encode(header)
+                    async with open_request(*arguments) as (_, writer):
+                        writer.write(bytes(2**23 - 1))
+                        await writer.drain()
+                        await asyncio.sleep(0.05)
+                return process.memory_info().rss
+
+        assert asyncio.run(send()) - initial_bytes < 120e6

@@ -20,7 +20,7 @@ from pullpush.server.log_factory import open_commit_log
 from pullpush.server.peer_watch import PeerWatch
 from pullpush.server.recovery import RunState, recover_run
 from pullpush.server.replica_group import ReplicaGroup
-from pullpush.server.service import Call, Service
+from pullpush.server.service import DECODING_ERRORS, Call, Service
 
 CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
@@ -147,14 +147,18 @@ class Coordinator(Service):
 
         async def receive_reports() -> object:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
+                try:
+                    report = msgspec.msgpack.decode(message.data, type=WorkerReport)
+                except DECODING_ERRORS:
+                    break
                 if self._leader:
-                    self._leader.add_worker_report(worker, msgspec.msgpack.decode(message.data, type=WorkerReport))
+                    self._leader.add_worker_report(worker, report)
                 await asyncio.sleep(_MIN_REPORT_SECONDS)  # A flood of reports must not starve the other workers.
             return None
 
         self._set_connected(worker, True)
         try:
-            with contextlib.suppress(OSError, msgspec.DecodeError):
+            with contextlib.suppress(OSError):
                 await race(receive_reports(), send_announcements(), superseded.wait())
         finally:
             if self._subscriptions.get(worker) is superseded:

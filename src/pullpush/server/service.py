@@ -33,6 +33,7 @@ from pullpush.protocol.transport import (
 
 SERVER_ROLES = ("coordinator", "aggregator", "replica")
 READER_ROLES = (*SERVER_ROLES, "operator")
+DECODING_ERRORS = (msgspec.DecodeError, UnicodeError, RecursionError)
 MAX_REQUESTS_PER_WORKER = 64
 WORKER_BUFFER_SIZE = CHUNK_SIZE // 4
 """The TLS layer keeps each connection's buffers at their peak size, by default over 1 MB, and workers are many."""
@@ -166,7 +167,7 @@ class Service(ABC):
                 reply = await call.send_payload(reply)
         except RefusedError as error:
             return web.Response(status=409, body=msgspec.json.encode((error.reason, error.detail)))
-        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        except DECODING_ERRORS as error:
             return web.Response(status=409, body=msgspec.json.encode(("malformed", ascii(str(error)[:200]))))
         except (PullPushError, OSError) as error:
             return web.Response(status=503, text=str(error))

@@ -88,11 +88,17 @@ class Uploads:
     async def _read(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> HeldSlice:
         size = self.slicing.get_payload_size(index, self.bits)
         free = self._free_buffers.get(size)
-        payload = await read_into(body, free.pop() if free else np.empty(size, np.uint8))
-        if size <= _MAX_INLINE_BYTES:
-            measures = self._measure(index, payload)
-        else:
-            measures = await asyncio.to_thread(self._measure, index, payload)
+        payload = free.pop() if free else np.empty(size, np.uint8)
+        try:
+            await read_into(body, payload)
+            if size <= _MAX_INLINE_BYTES:
+                measures = self._measure(index, payload)
+            else:
+                measures = await asyncio.to_thread(self._measure, index, payload)
+        except BaseException:
+            # The traceback keeps the buffer until a full garbage collection, so each retry would add one.
+            self._free_buffers.setdefault(size, []).append(payload)
+            raise
         return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measures), payload)
 
     def _measure(self, index: int, payload: Bytes) -> tuple[bytes, bytes]:
