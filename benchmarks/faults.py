@@ -17,7 +17,7 @@ from pathlib import Path
 
 import typer
 
-from tests.faults.catalog import KINDS
+from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import SITES, FaultCluster, StallError
 from tests.faults.history import Answered, Crashed, Fault
@@ -26,6 +26,8 @@ from tests.faults.network import NAMESPACE_COMMAND, Network
 from tests.faults.round_times import format_distributions, get_added_seconds
 
 FAULTS_PER_SEED = 40
+HOSTILE_FAULTS_PER_SEED = 3
+"""These follow the others."""
 OVERLAP_PROBABILITY = 0.25
 LONG_FAULT_PROBABILITY = 0.1
 LONG_FAULT_SECONDS = 17
@@ -34,7 +36,8 @@ LONG_FAULT_SECONDS = 17
 
 def plan_faults(seed, pattern):
     """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
-    generator, names = random.Random(seed), [name for name in KINDS if pattern in name]
+    hostile = [] if pattern else [name for name in KINDS if name.startswith(HOSTILE_PREFIX)]
+    generator, names = random.Random(seed), [name for name in KINDS if pattern in name and name not in hostile]
     random.Random(0).shuffle(names)
     overlapping = [name for name, kind in KINDS.items() if kind.can_overlap]
     groups, index = [], seed * (FAULTS_PER_SEED // 2)
@@ -44,7 +47,8 @@ def plan_faults(seed, pattern):
             groups.append([first, *generator.sample([each for each in overlapping if each != first], 3)])
         else:
             groups.append([names[(index := index + 1) % len(names)]])
-    return generator.sample(groups, len(groups))
+    last_names = (2 * hostile)[seed * HOSTILE_FAULTS_PER_SEED % max(len(hostile), 1) :][:HOSTILE_FAULTS_PER_SEED]
+    return generator.sample(groups, len(groups)) + [[name] for name in last_names]
 
 
 def run_seed(directory, seed, pattern, parameter_count):

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import psutil
 
 from tests.faults.cluster import SITES
+from tests.faults.hostile import BEHAVIORS, HostileWorker
 from tests.faults.instruments import POINTS
 
 
@@ -28,6 +29,7 @@ class FaultKind:
 
 
 KINDS: dict[str, FaultKind] = {}
+HOSTILE_PREFIX = "hostile workers: "
 
 
 def _register(name, inject, *arguments, **properties):
@@ -265,6 +267,18 @@ def _damage_etcd(cluster, generator):
     yield name
 
 
+def _replace_by_hostile_workers(behavior, cluster, generator):
+    indices = generator.sample(range(cluster.config.worker_count), cluster.config.byzantine_count)
+    names, reply = [f"worker-{index}" for index in indices], BEHAVIORS[behavior][1]
+    cluster.kill(*names)
+    with contextlib.ExitStack() as stack:
+        for index in indices:
+            worker = stack.enter_context(contextlib.closing(HostileWorker(cluster.config, index, behavior)))
+            cluster.wait_until(lambda: reply in worker.replies, f"worker {index} is answered {reply!r}")  # noqa: B023
+        yield " ".join(names)
+    cluster.start(*names)
+
+
 for _role in ("leader", "coordinator", "aggregator", "replica", "etcd", "etcd leader", "worker"):
     for _action in ("kill", "pause", "restart"):
         _register(f"{_action} {_role}", _break_process, _action, _role, can_overlap="leader" not in _role)
@@ -301,3 +315,5 @@ _register("full disk etcd", _fail_etcd_writes, can_overlap=False)
 _register("truncated file etcd", _damage_etcd, can_overlap=False)
 for _damage in ("flipped byte", "truncated file", "deleted file"):
     _register(f"{_damage} replica", _damage_replica, _damage, lost_copy_count=1, can_overlap=False)
+for _behavior in BEHAVIORS:
+    _register(HOSTILE_PREFIX + _behavior, _replace_by_hostile_workers, _behavior, can_overlap=False)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
 from tests.faults.injector import inject_fault, inject_overlapping_faults
@@ -20,6 +21,7 @@ PLANS = {
     ],
     "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on two replicas"],
     "disk": ["old disk replica", "replace every replica", "empty disk etcd", "flipped byte replica"],
+    "hostile": [name for name in KINDS if name.startswith(HOSTILE_PREFIX)],
 }
 
 

@@ -14,10 +14,10 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.model_file import load_model, save_model
-from pullpush.protocol.model_state import compute_model_hash
-from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.model_state import compute_hash, compute_model_hash
+from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.store import Store
-from tests.server.builders import SPECS, create_config
+from tests.server.builders import SPECS, create_config, create_slicing
 
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=300)
 edits = st.lists(st.tuples(st.floats(0, 1), st.integers(0, 6), st.binary(max_size=4)), min_size=1, max_size=3)
@@ -47,6 +47,35 @@ def test_damaged_record_is_never_returned(directory, changes):
     damage_file(store.get_path(3, "record"), changes)
     with contextlib.suppress(IntegrityError):
         assert store.read_record(3) == record
+
+
+@seeded
+@given(changes=edits)
+def test_damaged_aggregate_or_snapshot_is_never_returned(directory, changes):
+    store, slicing, generator = Store(directory), create_slicing(), np.random.default_rng(0)
+    payloads = [generator.integers(256, size=slicing.get_aggregate_size(i), dtype=np.uint8) for i in slicing.indices]
+    hashes = tuple(map(compute_hash, payloads))
+    commit = Commit(round=4, attempt="1-ab", parent_hash="p", model_hash="m", aggregate_hashes=hashes)
+    store.create()
+    store.write_aggregate(4, "1-ab", payloads)
+    store.write_snapshot_part(commit, 0, payloads[:1])
+    for suffix in ("aggregate", "snapshot0"):
+        damage_file(store.get_path(4, f"1-ab.{suffix}"), changes)
+    for index, payload in enumerate(payloads):
+        with contextlib.suppress(IntegrityError):
+            assert np.array_equal(store.read_aggregate(slicing, commit, index), payload)
+    with contextlib.suppress(IntegrityError):
+        assert np.array_equal(store.read_snapshot_part(commit, 0), payloads[0])
+
+
+@seeded
+@given(damage=st.binary(max_size=40))
+def test_torn_timings_line_hides_no_other_line(directory, damage):
+    store, path = Store(directory), directory / "timings.jsonl"
+    timings = RoundTimings(**dict.fromkeys(RoundTimings.__struct_fields__, 1) | {"site_bytes": {}})
+    path.write_bytes(b'{"round":' + damage)
+    store.append_timings(timings)
+    assert store.read_timings() == [timings]
 
 
 @seeded
