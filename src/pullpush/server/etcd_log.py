@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Set
 from typing import Any
@@ -109,7 +110,10 @@ class EtcdLog(CommitLog):
 
     async def read_head(self) -> Record | None:
         entry = await self._read(_HEAD)
-        return msgspec.json.decode(b64decode(entry["value"]), type=Record) if entry else None
+        if not entry:
+            return None
+        value = b64decode(entry["value"])
+        return msgspec.json.decode(value if value.startswith(b"{") else zlib.decompress(value), type=Record)
 
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
         head_id = _encode(get_head_id(record))
@@ -118,7 +122,8 @@ class EtcdLog(CommitLog):
             "compare": [_compare_revision(_LEADER, epoch), is_expected if expected else _compare_revision(_HEAD_ID, 0)],
             "success": [
                 {"request_put": {"key": _HEAD_ID, "value": head_id}},
-                {"request_put": {"key": _HEAD, "value": _encode(msgspec.json.encode(record))}},
+                # Compressed, because every member keeps at least its last 5,000 log entries in memory.
+                {"request_put": {"key": _HEAD, "value": _encode(zlib.compress(msgspec.json.encode(record)))}},
             ],
             "failure": [{"request_range": {"key": _HEAD_ID}}],
         }
