@@ -60,13 +60,18 @@ class Replica(Service):
     async def run(self) -> None:
         await race(self._follow_peers(), self._scrub())
 
+    def _report_problem(self, problem: str) -> None:
+        if problem != self._problem:
+            _logger.warning("%s", problem)
+        self._problem = problem
+
     async def _change_chain(self, change: Callable[[], Awaitable[_Result]]) -> _Result:
         async def change_under_lock() -> _Result:
             async with self._chain.lock:
                 try:
                     result = await change()
                 except OSError as error:
-                    self._problem = f"cannot write to {self._store.directory}: {error.strerror}"
+                    self._report_problem(f"cannot write to {self._store.directory}: {error.strerror}")
                     raise UnavailableError(self._problem) from error
                 self._problem = None
                 return result
@@ -78,9 +83,7 @@ class Replica(Service):
             try:
                 await self._synchronize()
             except TRANSIENT_ERRORS as error:
-                if self._problem != (problem := str(error)):
-                    _logger.warning("%s", problem)
-                self._problem = problem
+                self._report_problem(str(error))
             await asyncio.sleep(SYNC_SECONDS if self._is_ready else SYNC_SECONDS / 10)
 
     async def _synchronize(self) -> None:
