@@ -104,7 +104,9 @@ class Leader:
         is_short = len(self._fleet.connected | self._round.contributions.keys()) < config.quorum
         is_paused = is_overdue or (is_short and not self._attempt_id)
         reason = self._reason
-        if self._replicas.pending and (self._replicas.errors.keys() & self._replicas.pending or is_overdue):
+        failing_count = len(self._replicas.errors.keys() & self._replicas.pending)
+        is_blocked = len(config.get_servers("replica")) - failing_count < config.replica_majority
+        if self._replicas.pending and (is_blocked or is_overdue):
             reason = self._replicas.describe_wait()
         lost = [server.name for server in config.get_servers("aggregator") if server.name not in self._links.live]
         round_seconds = statistics.median(self._round_seconds) if self._round_seconds else None

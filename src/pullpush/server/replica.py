@@ -117,7 +117,7 @@ class Replica(Service):
                 await self._resolve_conflict()
                 raise
         if not self._is_ready:
-            _logger.info("caught up at round %d", chain.head_round)
+            _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
             self._is_ready, self._problem = True, None
             chain.changed.notify()
 
