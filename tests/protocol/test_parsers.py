@@ -12,9 +12,10 @@ from hypothesis import strategies as st
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
+from pullpush.protocol.files import compute_hash
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.model_file import load_model, save_model
-from pullpush.protocol.model_state import compute_hash, compute_model_hash
+from pullpush.protocol.model_state import compute_model_hash
 from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.store import Store
 from tests.server.builders import SPECS, create_config, create_slicing

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,15 +15,6 @@ Bytes = NDArray[np.uint8]
 Indices = NDArray[np.int64]
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
-_ARGUMENT_TYPES = {
-    "Floats": numba.float32[::1],
-    "Bytes": numba.uint8[::1],
-    "Indices": numba.int64[::1],
-    "Doubles": numba.float64[::1],
-    "float": numba.float32,
-    "int": numba.int64,
-    "bool": numba.boolean,
-}
 
 
 def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
@@ -34,11 +24,22 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
     fused multiply-add. `reassociate` lets sums vectorize, so their last bits depend on the CPU: never use it on the
     path that replays committed rounds.
     """
+    import numba  # Imported here, so that a reader of records gets this module's types without it.
+
+    argument_types = {
+        "Floats": numba.float32[::1],
+        "Bytes": numba.uint8[::1],
+        "Indices": numba.int64[::1],
+        "Doubles": numba.float64[::1],
+        "float": numba.float32,
+        "int": numba.int64,
+        "bool": numba.boolean,
+    }
 
     def decorate(function: _Function) -> _Function:
         if inline:
             return cast(_Function, numba.njit(inline="always")(function))
-        signature = tuple(_ARGUMENT_TYPES[kind] for name, kind in function.__annotations__.items() if name != "return")
+        signature = tuple(argument_types[kind] for name, kind in function.__annotations__.items() if name != "return")
         fastmath = {"reassoc"} if reassociate else False
         options: dict[str, Any] = {"nogil": True, "cache": True, "error_model": "numpy", "fastmath": fastmath}
         return cast(_Function, numba.njit([signature], **options)(function))

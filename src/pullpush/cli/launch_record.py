@@ -10,8 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from pullpush.errors import ConfigError
-from pullpush.protocol.files import write_durably
-from pullpush.protocol.model_state import compute_hash
+from pullpush.protocol.files import compute_hash, write_durably
 
 FILE_NAME = "launch.json"
 _UNIT_SECONDS = {"h": 3600, "m": 60, "s": 1}

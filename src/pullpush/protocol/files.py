@@ -15,6 +15,11 @@ TEMPORARY_SUFFIX = ".tmp"
 _DIGEST_SIZE = 32
 
 
+def compute_hash(payload: Bytes | bytes) -> str:
+    """Returns the BLAKE3 hash of a payload."""
+    return blake3(np.frombuffer(payload, np.uint8).data).hexdigest()
+
+
 def sync_directory(directory: Path) -> None:
     """Makes the directory's entries survive a power loss."""
     descriptor = os.open(directory, os.O_RDONLY)

@@ -31,11 +31,6 @@ def compute_model_hash(tensors: Mapping[str, Array]) -> str:
     return digest.hexdigest()
 
 
-def compute_hash(payload: Bytes | bytes) -> str:
-    """Returns the BLAKE3 hash of a payload."""
-    return blake3(np.frombuffer(payload, np.uint8).data).hexdigest()
-
-
 class Slicing:
     """The slices of a run and their sizes."""
 

@@ -1,22 +1,27 @@
 """Places from which committed rounds are read, and the replay that turns them into a model."""
 
+from __future__ import annotations
+
 import asyncio
 import itertools
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Sequence
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.concurrency import TRANSIENT_ERRORS, gather_all, start_task, try_each
+from pullpush.protocol.files import compute_hash
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.model_state import ModelState, Slicing, compute_hash
 from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.store import Store
 from pullpush.protocol.transport import Transport
+
+if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+    from pullpush.protocol.model_state import ModelState, Slicing
 
 RECORD_BATCH_SIZE = 256
 STATUS_TIMEOUT_SECONDS = 2.0

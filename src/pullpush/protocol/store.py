@@ -1,17 +1,22 @@
 """A directory of committed rounds: a replica's disk, or an archive. docs/storage.md describes the format."""
 
+from __future__ import annotations
+
 import contextlib
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol import files
-from pullpush.protocol.model_state import Slicing, compute_hash
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Record, RoundTimings
+
+if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+    from pullpush.protocol.model_state import Slicing
 
 
 class Store:
@@ -66,7 +71,7 @@ class Store:
     def read_aggregate(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
         """Returns one slice of a round's aggregate."""
         payload = self.read_candidate(slicing, commit.round, commit.attempt, index)
-        if compute_hash(payload) != commit.aggregate_hashes[index]:
+        if files.compute_hash(payload) != commit.aggregate_hashes[index]:
             path = self.get_path(commit.round, f"{commit.attempt}.aggregate")
             raise IntegrityError(f"slice {index} of {path} does not match the hash in its record")
         return payload

@@ -87,6 +87,13 @@ def _translate_errors(server: str) -> Iterator[None]:
         yield
     except PullPushError:
         raise
+    except aiohttp.ClientConnectorCertificateError as error:
+        reason = getattr(error.certificate_error, "verify_message", "")
+        message = f"{server} at {error.host}:{error.port} has an expired certificate, or another run's ({reason})"
+        raise UnavailableError(message) from error
+    except aiohttp.ClientConnectorError as error:
+        reason = os.strerror(error.errno) if error.errno and error.errno > 1 else str(error.os_error)
+        raise UnavailableError(f"{server} is unreachable at {error.host}:{error.port}: {reason}") from error
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{server} is unreachable: {str(error) or type(error).__name__}") from error
 

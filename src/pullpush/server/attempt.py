@@ -12,8 +12,9 @@ from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
 from pullpush.algorithm.weights import compute_weights, extend_history
 from pullpush.config import Config
+from pullpush.protocol.files import compute_hash
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
-from pullpush.protocol.model_state import Slicing, compute_hash
+from pullpush.protocol.model_state import Slicing
 from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
 from pullpush.server.reduction import get_buffer_stride
 from pullpush.server.round_state import Contribution, estimate_deadline

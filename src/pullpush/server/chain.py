@@ -12,10 +12,10 @@ import numpy as np
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import IntegrityError, RefusedError
 from pullpush.protocol.concurrency import Signal, start_task
-from pullpush.protocol.files import sync_directory, write_checked
+from pullpush.protocol.files import compute_hash, sync_directory, write_checked
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
-from pullpush.protocol.model_state import ModelState, Slicing, compute_hash, compute_model_hash
+from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
 from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.sources import RECORD_BATCH_SIZE, ReplicaSource, check_parent
 from pullpush.protocol.store import Store
