@@ -16,20 +16,30 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No coordinator leads the run."}
+      - alert: PullPushPaused
+        expr: max without(state) (pullpush_state{state=~"starting|paused"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The run cannot commit. `pullpush status` says what it waits for."}
       - alert: PullPushNoCommit
         expr: time() - pullpush_last_commit_timestamp_seconds > 600 unless on(instance) pullpush_state{state="finished"} == 1
         labels: {severity: critical}
         annotations: {summary: "No round has committed for ten minutes. `pullpush status` says what it waits for."}
+      - alert: PullPushServerDown
+        expr: pullpush_server_up == 0 unless on(instance) pullpush_state{state="finished"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} does not answer."}
       - alert: PullPushReplicaUnhealthy
         expr: pullpush_replica_healthy == 0 unless on(instance) pullpush_state{state="finished"} == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} is down, behind or cannot write."}
       - alert: PullPushDiskFilling
-        expr: predict_linear(pullpush_replica_free_bytes[30m], 2 * 3600) < 0 unless on(instance) pullpush_state{state="finished"} == 1
+        expr: pullpush_replica_free_bytes + deriv(pullpush_replica_free_bytes[30m]) * on(instance) group_left clamp_max(pullpush_remaining_seconds, 7200) < 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The disk of {{ $labels.server }} fills within two hours."}
+        annotations: {summary: "The disk of {{ $labels.server }} fills within two hours, before the run ends."}
       - alert: PullPushShardsLeftOut
         expr: pullpush_left_out_workers > 0 unless on(instance) pullpush_state{state="finished"} == 1
         for: 15m

@@ -20,6 +20,7 @@ def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
 @pytest.mark.parametrize(
     ("old", "new", "expected_pattern"),
     [
+        (SAMPLE, "", "copy the whole bundle again"),
         ("rounds =", "round =", "`run`; did you mean `rounds`"),
         ("= 600", '= "600"', "`run.rounds`; remove the quotes"),
         ("spectral", "SPECTRAL", "`algorithm.rule`; did you mean `spectral`"),
@@ -37,5 +38,5 @@ def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
 )
 def test_mistake_is_refused_with_the_file_the_field_and_a_suggestion(tmp_path, old, new, expected_pattern):
     (tmp_path / "cluster.toml").write_text(SAMPLE.replace(old, new))
-    with pytest.raises(ConfigError, match=f"cluster.toml: .*{expected_pattern}"):
+    with pytest.raises(ConfigError, match=f"cluster.toml.*{expected_pattern}"):
         Config.load(tmp_path / "cluster.toml")

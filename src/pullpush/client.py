@@ -2,23 +2,24 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import numpy as np
 
+from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
-from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS, LoopThread, gather_all, start_task
 from pullpush.protocol.credentials import OPERATOR
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.model_file import save_model
-from pullpush.protocol.model_state import ModelState, Slicing
-from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings
+from pullpush.protocol.records import Manifest, Record, RoundTimings
 from pullpush.protocol.sources import (
     RECORD_BATCH_SIZE,
     STATUS_TIMEOUT_SECONDS,
@@ -31,7 +32,21 @@ from pullpush.protocol.sources import (
 from pullpush.protocol.store import Store
 from pullpush.protocol.transport import Transport
 
+if TYPE_CHECKING:
+    from pullpush.protocol.model_state import ModelState
+
+FAILURE_FILE_NAME = "failure.txt"
+"""Beside the cluster file: why `demo`, `run` or `wait` gave up. It outlives the servers, which do not store that."""
+_FAILURE_POLL_SECONDS = 2.0
+
 _Result = TypeVar("_Result")
+
+
+def read_failure_file(config: Config) -> str | None:
+    """Returns the reason for which the run's last launcher gave up, if it did."""
+    with contextlib.suppress(FileNotFoundError):
+        return config.resolve_path(FAILURE_FILE_NAME).read_text("utf-8").strip()
+    return None
 
 
 class Client:
@@ -43,14 +58,14 @@ class Client:
 
     def __init__(self, path: str | PathLike[str], *, timeout_seconds: float = 30) -> None:
         self._path, self._timeout_seconds = Path(path), timeout_seconds
-        self.config = None if self._path.is_dir() else Config.load(path)
+        self._transport: Transport | None = None
+        self._first_config = None if self._path.is_dir() else Config.load(path)
         directories = [self._path]
         if self.config:
             replicas = self.config.get_servers("replica") if self.config.is_single_host else []
             directories = [self.config.get_data_directory(replica.name) for replica in replicas]
         self._directories = DirectorySource([Store(directory) for directory in directories])
         self._source: Source = self._directories
-        self._transport: Transport | None = None
         self._head: Record | None = None
         self._state: ModelState | None = None
         self._state_round: int | None = None
@@ -66,6 +81,11 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    @property
+    def config(self) -> Config | None:
+        """The newest valid version of the cluster file; None for an archive."""
+        return self._transport.config if self._transport else self._first_config
 
     def close(self) -> None:
         """Closes the connections."""
@@ -97,7 +117,11 @@ class Client:
         return record
 
     def follow_commits(self, first: int = 0) -> Iterator[Record]:
-        """Yields every record from round `first` on, in order. Waits through outages; ends after the final round."""
+        """Yields every record from round `first` on, in order. Waits through outages; ends after the final round.
+
+        If the run has failed, raises RunFailedError after its last record.
+        """
+        failure, checked_at = None, time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError):
                 head = self._thread.run(self._read_head(first))
@@ -105,9 +129,14 @@ class Client:
                     records = self.get_records(first, min(head.round, first + RECORD_BATCH_SIZE))
                     first += len(records)
                     yield from records
+                    failure, checked_at = None, time.monotonic()
                     continue
                 if head.commit.is_final or not self.config:
                     return
+            if failure:  # Only now, because a round may have committed just before the failure.
+                raise RunFailedError(f"the run failed: {failure}")
+            if time.monotonic() > checked_at + _FAILURE_POLL_SECONDS:
+                failure, checked_at = self.get_failure(), time.monotonic()
             time.sleep(RETRY_SECONDS)
 
     def verify(self) -> Iterator[Record]:
@@ -115,12 +144,35 @@ class Client:
 
         Checks the hash chain, the quorum, and that the stored aggregates and snapshots reproduce every model hash.
         """
-        state, parent = ModelState(self._get_state().slicing), None
-        for record in self.get_records():
+        from pullpush.protocol.model_state import ModelState
+
+        slicing, records = self._get_state().slicing, self.get_records()
+        state, commits = ModelState(slicing), [record.commit for record in records]
+        aggregates: AsyncIterator[list[Bytes]] | None = None
+
+        async def read_round() -> tuple[list[Bytes], list[Bytes]]:
+            """Returns the aggregate and the snapshot of `commit`. After a failure, the read-ahead starts again."""
+            nonlocal aggregates
+            indices = slicing.list_stored_parts(commit.round)
+            parts = await gather_all(self._source.read_snapshot_part(commit, index) for index in indices)
+            current, aggregates = aggregates or self._source.iterate_aggregates(slicing, commits[commit.round :]), None
+            payloads, aggregates = await anext(current), current
+            return payloads, parts
+
+        self._retry(lambda: self._source.load_snapshot(state, commits[0]))
+        yield records[0]
+        for record, (parent, commit) in zip(records[1:], itertools.pairwise(commits), strict=True):
             if len(set(record.contributors)) < record.quorum:
                 raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
-            self._retry(lambda: self._verify_commit(state, parent, record.commit))  # noqa: B023 - called at once
-            parent = record.commit
+            check_parent(parent, commit)
+            payloads, parts = self._retry(read_round)
+            state.apply_aggregate(payloads, commit.outer_rate, commit.outer_momentum)
+            state.check_hash(commit)
+            for index, part in enumerate(parts):
+                if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):
+                    raise IntegrityError(
+                        f"part {index} of the snapshot of round {commit.round} differs from the replay"
+                    )
             yield record
 
     def archive(self, directory: str | PathLike[str]) -> Record:
@@ -151,6 +203,13 @@ class Client:
         """Returns the leader's view. Raises UnavailableError at once if no coordinator leads."""
         return self._thread.run(self._call_leader("/status", None, RunStatus))
 
+    def get_failure(self) -> str | None:
+        """Returns why the run has failed, if it has: from the leader, or without one from the launcher's record."""
+        with contextlib.suppress(UnavailableError):
+            status = self.get_status()
+            return status.reason if status.state == "failed" else None
+        return read_failure_file(self.config) if self.config else None
+
     def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Returns each replica's status, or None for one that does not answer."""
         self._get_transport()
@@ -161,8 +220,10 @@ class Client:
         self._retry(lambda: self._call_leader("/revoke", worker_index, bool), refresh=False)
 
     async def _connect(self) -> None:
-        if self.config:
-            self._transport = Transport(self.config, OPERATOR)
+        if config := self.config:
+            if not (path := config.resolve_path(config.run.credentials_directory, OPERATOR.file_name)).exists():
+                raise ConfigError(f"{path} is missing; use the cluster file that `pullpush init` wrote, not a bundle's")
+            self._transport = Transport(config, OPERATOR)
             self._replicas = ReplicaSource(self._transport)
             start_task(self._transport.follow_config())
         elif self._directories.stores[0].find_last_round() < 0:
@@ -243,7 +304,10 @@ class Client:
             raise ConfigError(f"round {round_number} is not committed; the rounds are 0 to {self._head.round}")
         return round_number
 
-    def _get_state(self) -> ModelState:
+    def _get_state(self) -> "ModelState":
+        # Imported here because it loads Numba, which reading records does not need.
+        from pullpush.protocol.model_state import ModelState, Slicing
+
         if self._state is None:
             manifest = self.get_records(0, 0)[0].manifest
             assert manifest is not None
@@ -264,19 +328,6 @@ class Client:
             return records[-1]
 
         return self._retry(load)
-
-    async def _verify_commit(self, state: ModelState, parent: Commit | None, commit: Commit) -> None:
-        if parent is None:
-            return await self._source.load_snapshot(state, commit)
-        check_parent(parent, commit)
-        # All reads come before `state` changes, so that a failed read can be retried.
-        indices = state.slicing.list_stored_parts(commit.round)
-        parts = await gather_all(self._source.read_snapshot_part(commit, index) for index in indices)
-        await self._source.replay_commits(state, [commit])
-        state.check_hash(commit)
-        for index, part in enumerate(parts):
-            if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):
-                raise IntegrityError(f"part {index} of the snapshot of round {commit.round} differs from the replay")
 
     async def _call_leader(self, path: str, message: object, reply_type: type[_Result]) -> _Result:
         transport, causes = self._get_transport(), []

@@ -100,7 +100,9 @@ class Config:
     def load(cls, path: str | PathLike[str]) -> "Config":
         """Reads and validates a cluster file."""
         try:
-            document = msgspec.convert(tomllib.loads(Path(path).read_text(encoding="utf-8-sig")), ClusterFile)
+            if not (text := Path(path).read_text(encoding="utf-8-sig")):
+                raise ConfigError(f"{path} is empty; if a power loss cut its copy short, copy the whole bundle again")
+            document = msgspec.convert(tomllib.loads(text), ClusterFile)
         except OSError as error:
             raise ConfigError(f"{path}: {error.strerror}") from None
         except msgspec.ValidationError as error:

@@ -5,8 +5,11 @@ import json
 import shutil
 import subprocess
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from pullpush import save_model
 from pullpush.cli.bundles import load_certificate
 from pullpush.client import Client
 from pullpush.config import Config
@@ -88,9 +91,10 @@ def test_hosts_run_from_their_bundles_and_the_cluster_changes_during_the_run(ini
     assert [each["message"].split()[0] for each in read_errors(cluster_file)] == SERVER_HOSTS
     with contextlib.ExitStack() as stack:
         servers = [stack.enter_context(start_pullpush("server", copy_bundle(host))) for host in SERVER_HOSTS]
-        wait_until(lambda: read_findings(cluster_file)["passed"])
-        topics = [each["topic"] for each in read_findings(cluster_file)["findings"] if each["level"] == "ok"]
-        assert topics == ["placement", "certificates", *["reachability", "link"] * 3, *["disk"] * 3]
+        findings = json.loads(run_pullpush("check", cluster_file, "--wait-seconds", 180, "--json").stdout)["findings"]
+        topics = [each["topic"] for each in findings if each["level"] == "ok"]
+        assert topics == ["placement", "certificates", *["reachability"] * 3, *["link"] * 3, *["disk"] * 3]
+        assert findings[7]["message"].startswith("127.0.0.3 (site b) to 127.0.0.4 (site c): ")
         duplicate = run_pullpush("server", tmp_path / SERVER_HOSTS[0] / "cluster.toml", expected_code=2)
         assert "already running" in duplicate.stderr
 
@@ -105,7 +109,7 @@ def test_hosts_run_from_their_bundles_and_the_cluster_changes_during_the_run(ini
         servers[2].kill()
         text = cluster_file.read_text().replace("[run]", "[run]\nquorum = 4").replace("127.0.0.4", "127.0.0.5")
         cluster_file.write_text(text + ADDED_WORKER)
-        run_pullpush("init", cluster_file)
+        assert "127.0.0.4 is for a host that left" in run_pullpush("init", cluster_file).stderr
         for host in (*SERVER_HOSTS[:2], *WORKER_HOSTS):
             copy_bundle(host)
         stack.enter_context(start_pullpush("server", copy_bundle("127.0.0.5")))
@@ -117,8 +121,76 @@ def test_hosts_run_from_their_bundles_and_the_cluster_changes_during_the_run(ini
         assert read_rounds(cluster_file.parent)[-1]["contributors"] == [0, 1, 2, 3]
         assert [worker.wait() for worker in workers] == [0] * 4
         wait_until(lambda: all(status and status.head.round == 4 for status in client.get_replica_statuses().values()))
-        servers[0].terminate()
+        for expected_text in ("Stopped: server", "Nothing runs here"):
+            assert expected_text in run_pullpush("stop", tmp_path / SERVER_HOSTS[0] / "cluster.toml").stdout
         assert servers[0].wait() == 143
+
+
+def test_template_gives_a_new_run_that_shares_no_file(init_arguments, tmp_path):
+    first, second = init_arguments[1], tmp_path / "next" / "cluster.toml"
+    run_pullpush("init", "--finish-by", "1h", *init_arguments[1:])
+    arguments = ["init", second, "--template", first, "--rounds", 9, "--", *SCRIPT]
+    for _ in range(2):
+        run_pullpush(*arguments)
+    expected = Config.load(first).document
+    assert Config.load(second).document == replace(expected, run=replace(expected.run, rounds=9, finish_by=None))
+    first.write_text(first.read_text().replace('"data"', '"/srv/night"'))
+    assert "share run.data_directory" in run_pullpush(*arguments, expected_code=2).stderr
+
+
+@pytest.fixture
+def single_host_file(tmp_path):
+    """A cluster file with the servers on one host, and one worker on each of three others."""
+    with reserve_port_range() as first_port:
+        options = ["--rounds", 4, "--quorum", 2, "--first-port", first_port, "--servers", f"a={SERVER_HOSTS[0]}"]
+        path = tmp_path / "night" / "cluster.toml"
+        run_pullpush("init", path, *options, "--workers", f"a={','.join(WORKER_HOSTS)}", "--", *SCRIPT)
+        with start_pullpush("server", path, "--host", SERVER_HOSTS[0]):
+            run_pullpush("check", path, "--wait-seconds", 180)
+            yield path
+
+
+def start_host_workers(stack, path, *script_options):
+    commands = [["workers", path, "--host", host, "--", *SCRIPT, *script_options] for host in WORKER_HOSTS]
+    return [stack.enter_context(start_pullpush(*each, stderr=subprocess.PIPE, text=True)) for each in commands]
+
+
+def test_failed_run_ends_its_workers_and_its_followers(single_host_file):
+    with contextlib.ExitStack() as stack:
+        workers = start_host_workers(stack, single_host_file, "--fault", "diverge")
+        assert "diverged" in run_pullpush("log", single_host_file, "--follow", expected_code=4).stderr
+        for worker in workers:
+            assert "pullpush: the run failed: round 1: training diverged" in worker.communicate()[1]
+            assert worker.returncode == 4
+
+
+def test_revoked_worker_is_not_restarted_and_wait_follows_a_new_deadline(single_host_file, tmp_path):
+    with contextlib.ExitStack() as stack:
+        run_pullpush("revoke", single_host_file, 2)
+        workers = start_host_workers(stack, single_host_file, "--gate", tmp_path / "gate")
+        assert "revoked worker 2, so it is not restarted" in workers[2].communicate()[1]
+        assert workers[2].returncode == 0
+        waiter = stack.enter_context(start_pullpush("wait", single_host_file, stderr=subprocess.PIPE, text=True))
+        next(line for line in waiter.stderr if line.startswith("round 2/4"))
+        single_host_file.write_text(
+            single_host_file.read_text().replace("[run]", "[run]\nfinish_by = 2020-01-01T00:00:00Z")
+        )
+        assert waiter.wait() == 7
+
+
+def test_servers_and_data_of_the_previous_night_are_not_taken_for_the_new_run(single_host_file, tmp_path):
+    path, host_option = tmp_path / "next" / "cluster.toml", ["--host", SERVER_HOSTS[0]]
+    save_model(tmp_path / "start.safetensors", {"weight": np.ones(300, np.float32)})
+    run_pullpush("init", path, "--template", single_host_file, "--initial-model", tmp_path / "start.safetensors")
+    assert "pullpush stop" in run_pullpush("server", path, *host_option, expected_code=1).stderr
+    assert "or another run's" in read_errors(path)[0]["message"]
+    with Client(single_host_file, timeout_seconds=180) as client:
+        client.get_head()
+    run_pullpush("stop", single_host_file, *host_option)
+    shutil.copytree(single_host_file.with_name("data"), path.with_name("data"), dirs_exist_ok=True)
+    with start_pullpush("server", path, *host_option):
+        assert "those of an earlier run" in run_pullpush("wait", path, expected_code=2).stderr
+        wait_until(lambda: [each["topic"] for each in read_errors(path)] == ["model"])
 
 
 def test_host_commands_name_their_problem(init_arguments):
@@ -132,5 +204,7 @@ def test_host_commands_name_their_problem(init_arguments):
         (["workers", worker_file, "--host", "gpu-b", "true"], 2, "worker-1.pem is missing"),
         (["workers", worker_file, "false"], 6, "failed 5 times in a row; worker-0 exited with code 1"),
         (["init", cluster_file.with_name("other.toml")], 2, "give --servers, --workers and --rounds"),
+        (["init", cluster_file.with_name("other.toml"), "--template", cluster_file], 2, "a directory of its own"),
+        (["status", worker_file], 2, "not a bundle's"),
     ]:
         assert expected_text in run_pullpush(*arguments, expected_code=expected_code).stderr

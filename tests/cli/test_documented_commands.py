@@ -19,7 +19,7 @@ ROOT = Path(__file__).parents[2]
 STAND_INS = {
     "pullpush": f'exec {shlex.join(PULLPUSH)} "$@"',
     "python": f"exec {shlex.join(SCRIPT)}",
-    "rsync": 'mkdir -p "hosts/${3/://}" && cp -a "$2." "hosts/${3/://}"',
+    "rsync": 'mkdir -p "hosts/${4/://}" && cp -a "$3." "hosts/${4/://}"',
     "ssh": 'cd "hosts/$1" && shift && exec "$@"',
     "scontrol": "printf '%s\\n' 127.0.0.2 127.0.0.3 127.0.0.4 gpu-1 gpu-2",
     "srun": 'while [[ $1 == --* ]]; do shift; done; exec "$@"',
@@ -54,8 +54,8 @@ def test_commands_page(tmp_path):
 
 
 def test_deployment_page(tmp_path):
-    *steps, reset = read_snippets("deployment.md", "sh")
-    script = "".join(steps) + f"ssh server-a {reset.strip()} 2>&1 | grep 'etcd has a quorum'"
+    *steps, next_night, reset = read_snippets("deployment.md", "sh")
+    script = "".join(steps) + f"ssh server-a {reset.strip()} 2>&1 | grep 'etcd has a quorum'\n" + next_night
     for number, site in enumerate("abc", 2):
         script = script.replace(f"server-{site}", f"127.0.0.{number}")
     run_script(tmp_path, script)

@@ -2,6 +2,8 @@
 
 import contextlib
 import socket
+import subprocess
+import sys
 import time
 from datetime import UTC, datetime, timedelta
 
@@ -85,6 +87,12 @@ def test_a_port_is_reserved_once_and_never_while_in_use():
         with socket.create_server((LOOPBACK, port)):
             first.close()
             assert not second.reserve_port(port)
+
+
+def test_log_on_a_full_disk_does_not_raise():
+    with open("/dev/full", "wb") as file:
+        code = "from pullpush.cli.processes import log_event; log_event('started')"
+        assert subprocess.run([sys.executable, "-c", code], stderr=file).returncode == 0
 
 
 class ExitingProcess:

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from pullpush import ArrayWorker, save_model
 from pullpush.cli.local_cluster import LocalCluster
-from pullpush.cli.preflight import check_certificates, check_disks, check_placement, estimate_replica_bytes
+from pullpush.cli.preflight import (
+    check_certificates,
+    check_deadline,
+    check_disks,
+    check_placement,
+    estimate_replica_bytes,
+)
+from pullpush.cli.survey import Survey
 from pullpush.cli.topology import plan_servers
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.protocol.credentials import create_credentials
@@ -48,6 +55,20 @@ def test_placement(tmp_path, change, expected_level, expected_text):
     finding = check_placement(create_config(tmp_path, **change))[0]
     assert finding.level == expected_level
     assert expected_text in finding.message
+
+
+def test_revoked_workers_do_not_count_toward_the_quorum(tmp_path):
+    finding = check_placement(create_config(tmp_path), range(64, 128))[0]
+    assert (finding.level, finding.message) == ("error", "losing site a leaves 128 workers for a quorum of 142")
+
+
+def test_deadline_and_the_clocks_that_it_depends_on(tmp_path):
+    document, now = create_config(tmp_path).document, datetime.now(UTC)
+    config = Config(replace(document, run=replace(document.run, finish_by=now)), tmp_path / "cluster.toml")
+    survey = Survey(clock_offsets={"coordinator-0": 0.1, "coordinator-1": -300})
+    passed, skewed = check_deadline(config, survey, now + timedelta(seconds=1))
+    assert (passed.level, skewed.level) == ("error", "warning")
+    assert "server-b differs from this machine's by -300 s" in skewed.message
 
 
 def test_certificate_expiry(tmp_path):

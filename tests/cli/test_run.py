@@ -101,6 +101,9 @@ def test_failure_ends_with_its_cause_and_no_model(tmp_path, fault, expected_code
     result = run_pullpush(*get_arguments(tmp_path, script_options=["--fault", fault]), expected_code=expected_code)
     assert expected_text in result.stderr
     assert not (tmp_path / "model.safetensors").exists()
+    reason = result.stderr.rpartition("pullpush: ")[2].splitlines()[0]
+    assert reason in run_pullpush("log", tmp_path, "--follow", expected_code=4).stderr
+    assert json.loads(run_pullpush("status", tmp_path, "--json").stdout)["state"] == "failed"
 
 
 def test_missed_deadline_exports_the_newest_round_and_a_later_one_resumes(tmp_path):
@@ -117,8 +120,10 @@ def test_missed_deadline_exports_the_newest_round_and_a_later_one_resumes(tmp_pa
     assert "the model is that of round 2" in run_pullpush(*late_arguments, expected_code=7).stderr
     assert Config.load(directory / "cluster.toml").run.finish_by < deadline
     assert len(read_rounds(directory)) == 2
+    assert run_pullpush("log", directory, "--follow", expected_code=4).stdout.count("\n") == 2
     gate.touch()
     run_pullpush(*arguments)
+    assert not (directory / "failure.txt").exists()
     assert read_rounds(directory)[-1]["is_final"]
 
 

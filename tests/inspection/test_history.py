@@ -3,6 +3,7 @@
 import html.parser
 
 import pytest
+from msgspec.structs import replace
 
 from pullpush.cli.history import History, LeftOutWorker
 from pullpush.cli.report import render_report
@@ -54,6 +55,22 @@ def test_only_a_persistently_left_out_worker_gets_a_warning():
     ]
     assert create_history(rounds + [healthy] * 3, list("aaabbb")).find_left_out_workers() == []
     assert create_history(rounds[:4], list("aaabbb")).find_left_out_workers() == []
+
+
+def test_worker_is_judged_only_while_it_is_part_of_the_run():
+    phases = dict.fromkeys(("collect_seconds", "weigh_seconds", "reduce_seconds", "commit_seconds"), 1.0)
+    options = {"sync_seconds": 1, "discarded_seconds": 0, "site_bytes": {}, **phases}
+    timings = [RoundTimings(round=number, worker_count=count, **options) for number, count in ((1, 2), (18, 3))]
+    history = create_history([{0: (10, 1), 1: (10, 1)}] + [{0: (10, 1)}] * 19, list("aab"), timings=timings)
+    history.records[2:] = [replace(record, revoked=(1,)) for record in history.records[2:]]
+    assert history.find_left_out_workers() == []
+    assert [(each.round_count, each.reasons) for each in history.worker_totals] == [
+        (20, {}),
+        (1, {"revoked": 19}),
+        (3, {"absent": 3}),
+    ]
+    assert history.site_totals["a"]["acceptance"] == 1
+    assert history.machine_seconds["waiting"] == 30
 
 
 class Page(html.parser.HTMLParser):

@@ -88,16 +88,16 @@ def test_operations_page_on_a_paused_run(tmp_path):
             metrics = scrape_metrics()
             assert metrics["pullpush_state", "paused"] == metrics["pullpush_revoked_workers",] == 1
             assert metrics["pullpush_site_sent_bytes_total", "b"] > 0
-            names = {key[0] for key in metrics} | {"pullpush_accuracy"}
+            names = {key[0] for key in metrics} | {"pullpush_accuracy", "pullpush_remaining_seconds"}
             assert set(re.findall(r"pullpush_\w+", (ROOT / "docs" / "operations.md").read_text())) == names
             assert set(re.findall(r"pullpush_\w+", (ROOT / "examples" / "alerts.yml").read_text())) <= names
 
             for name in ("coordinator-0", "replica-0", "replica-1"):
                 cluster.processes[name].kill()
-            metrics = scrape_metrics()
-            assert metrics["pullpush_state", "no-leader"] == 1
-            assert [metrics["pullpush_replica_healthy", f"replica-{index}"] for index in range(3)] == [0, 0, 1]
-            assert "replica-1: unreachable" in run_pullpush("status", tmp_path).stdout
+            expected = {("pullpush_state", "no-leader"): 1, ("pullpush_server_up", "coordinator-0"): 0}
+            expected |= {("pullpush_replica_healthy", f"replica-{index}"): index == 2 for index in range(3)}
+            wait_until(lambda: expected.items() <= scrape_metrics().items())
+            assert "Unreachable coordinator-0, replica-0, replica-1\n" in run_pullpush("status", tmp_path).stdout
             cluster.start()
             wait_until(lambda: scrape_metrics().get(("pullpush_round",)) == 6)
         ports.close()

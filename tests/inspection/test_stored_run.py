@@ -68,7 +68,7 @@ def test_status_and_log_name_the_workers_that_are_left_out(archive):
         {"worker": ABSENT_WORKER, "site": "b", "reason": "absent"},
     ]
     assert "site b: the model is not learning from worker 11 (absent" in run_command("status", archive)
-    assert "10 contributors; filtered: 0" in run_command("log", archive, "--follow").splitlines()[0]
+    assert "10 contributors; filtered: #0" in run_command("log", archive, "--follow").splitlines()[0]
 
 
 def test_run_outputs_form_a_chain_and_account_for_all_time(archive):

@@ -66,6 +66,9 @@ def write_bundles(config: Config) -> dict[str, Path]:
     source = config.resolve_path(config.run.credentials_directory)
     _remove_outdated_certificates(config, source)
     create_credentials(config)
+    authorities = [source / f"{name}.{suffix}" for name in (AUTHORITY, ETCD_AUTHORITY) for suffix in ("key", "pem")]
+    for path in (*authorities, source / SKETCH_SEED_FILE, source, config.path, config.path.parent):
+        files.sync_directory(path)  # `init` can write everything else again.
     defaults = RunSettings(rounds=1)
     run = replace(
         config.run, credentials_directory=defaults.credentials_directory, initial_model=defaults.initial_model

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from pullpush.algorithm.settings import AlgorithmSettings, Rule
+from pullpush.algorithm.settings import Rule
 from pullpush.cli.launch_record import parse_finish_by
 from pullpush.cli.topology import plan_servers
 from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
@@ -33,18 +33,21 @@ class ClusterPlan:
     quorum: int | None
     rule: Rule | None
     finish_by: str | None
+    template: Path | None
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
         if not path.exists():
             finish_by = parse_finish_by(self.finish_by, datetime.now(UTC)) if self.finish_by else None
+            if self.template and self.template.resolve().parent == path.resolve().parent:
+                raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
             path.parent.mkdir(parents=True, exist_ok=True)
             config.document.save(path)
             return config
         config = Config.load(path)
         if any(astuple(self)):
-            is_complete = self.servers and self.workers and self.rounds
+            is_complete = self.template or (self.servers and self.workers and self.rounds)
             has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
             if not (
                 is_complete
@@ -57,15 +60,34 @@ class ClusterPlan:
         return config
 
     def _create_document(self, path: Path, finish_by: datetime | None) -> ClusterFile:
+        document = self._load_template(self.template) if self.template else self._plan_hosts(path)
+        run = replace(
+            document.run,
+            rounds=self.rounds or document.run.rounds,
+            local_steps=self.local_steps or document.run.local_steps,
+            quorum=self.quorum or document.run.quorum,
+            finish_by=finish_by,
+        )
+        algorithm = replace(document.algorithm, rule=self.rule or document.algorithm.rule)
+        return replace(document, run=run, algorithm=algorithm)
+
+    def _load_template(self, template: Path) -> ClusterFile:
+        if self.servers or self.workers or self.workers_per_host or self.first_port:
+            raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
+        document = Config.load(template).document
+        for field in ("data_directory", "credentials_directory", "initial_model"):
+            if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
+                raise ConfigError(f"{template}: both runs would share run.{field} = {value}; copy and edit the file")
+        return document
+
+    def _plan_hosts(self, path: Path) -> ClusterFile:
         if not (self.servers and self.workers and self.rounds):
-            raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds to write it")
+            raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds, or --template")
         site_hosts = _parse_host_lists("--servers", self.servers)
         ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
         use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
-        run = RunSettings(rounds=self.rounds, quorum=self.quorum, finish_by=finish_by)
         return ClusterFile(
-            run=replace(run, local_steps=self.local_steps or run.local_steps),
-            algorithm=AlgorithmSettings(rule=self.rule) if self.rule else AlgorithmSettings(),
+            run=RunSettings(rounds=self.rounds),
             servers=plan_servers(site_hosts, use_etcd, lambda host: next(ports[host])),
             workers=tuple(
                 WorkerGroup(host=host, site=site, count=self.workers_per_host or 1)

@@ -19,11 +19,13 @@ _LEFT_OUT_TRUST = 0.1
 class WorkerTotals:
     """One worker's part in a range of rounds."""
 
+    round_count: int = 0
+    """Rounds in which it was part of the run: after it was added, and until it was revoked."""
     accepted_count: int = 0
     step_count: int = 0
     trust_sum: float = 0.0
     reasons: Counter[str] = field(default_factory=Counter)
-    """Rounds without it: by `filtered`, `absent` or the reason of the refusal."""
+    """Rounds without it: by `filtered`, `absent`, `revoked` or the reason of the refusal."""
 
 
 @dataclass(frozen=True)
@@ -47,9 +49,14 @@ class History:
     @classmethod
     def read(cls, client: Client, known_sites: list[str]) -> "History":
         """Reads the whole run."""
-        records = client.get_records()
-        timings = {each.round: each for each in client.get_timings() if 0 < each.round <= records[-1].round}
-        return cls(records, [timings[round_number] for round_number in sorted(timings)], known_sites)
+        return cls.select_rounds(client.get_records(), client.get_timings(), known_sites)
+
+    @classmethod
+    def select_rounds(cls, records: list[Record], timings: list[RoundTimings], known_sites: list[str]) -> "History":
+        """Returns the history of `records`, with those of the ordered `timings` that belong to them."""
+        return cls(
+            records, [each for each in timings if records[0].round < each.round <= records[-1].round], known_sites
+        )
 
     @property
     def rounds(self) -> list[Record]:
@@ -69,13 +76,20 @@ class History:
         return [max(after.committed_at - before.committed_at, 0.0) for before, after in pairwise(self.records)]
 
     @cached_property
+    def worker_counts(self) -> list[int]:
+        """The workers in the leader's cluster file, for each round. Without timings, as in the round before."""
+        known = {each.round: each.worker_count for each in self.timings}
+        count = self.timings[0].worker_count if self.timings else len(self.worker_sites)
+        return [count := known.get(record.round, count) for record in self.rounds]
+
+    @cached_property
     def machine_seconds(self) -> dict[str, float]:
         """The fleet's time, split into `compute` that reached a commit, `discarded` work and `waiting`."""
         timings = {each.round: each for each in self.timings}
         totals = dict.fromkeys(("compute", "discarded", "waiting"), 0.0)
-        for record, seconds in zip(self.rounds, self.round_seconds, strict=True):
+        for record, seconds, worker_count in zip(self.rounds, self.round_seconds, self.worker_counts, strict=True):
             timing = timings.get(record.round)
-            available = seconds * (timing.worker_count if timing else len(self.worker_sites))
+            available = seconds * (worker_count - len(record.revoked))
             # Workers report their own times, so a claim counts for no more than the round lasted.
             compute = sum(min(each.train_seconds, seconds) for each in record.sealed if each.trust > 0)
             discarded = max(min(timing.discarded_seconds if timing else 0.0, available - compute), 0.0)
@@ -93,9 +107,14 @@ class History:
     def worker_totals(self) -> list[WorkerTotals]:
         """By worker index."""
         workers = [WorkerTotals() for _ in self.worker_sites]
-        for record in self.rounds:
-            sealed = {each.worker: each for each in record.sealed}
+        for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
+            sealed, revoked = {each.worker: each for each in record.sealed}, set(record.revoked)
             for index, totals in enumerate(workers):
+                if index not in sealed and (index >= worker_count or index in revoked):
+                    if index in revoked:
+                        totals.reasons["revoked"] += 1
+                    continue
+                totals.round_count += 1
                 if (contribution := sealed.get(index)) and contribution.trust > 0:
                     totals.accepted_count += 1
                     totals.step_count += contribution.steps
@@ -110,7 +129,7 @@ class History:
         result = {}
         for site, worker_count in Counter(self.worker_sites).items():
             workers = [each for each, name in zip(self.worker_totals, self.worker_sites, strict=True) if name == site]
-            offered_count = max(worker_count * len(self.rounds), 1)
+            offered_count = max(sum(each.round_count for each in workers), 1)
             result[site] = {
                 "workers": worker_count,
                 "acceptance": sum(each.accepted_count for each in workers) / offered_count,
@@ -126,12 +145,10 @@ class History:
 
     def find_left_out_workers(self) -> list[LeftOutWorker]:
         """Returns the workers that kept under a tenth of their nominal weight over the last LEFT_OUT_WINDOW rounds."""
-        recent = History(self.records[-LEFT_OUT_WINDOW - 1 :], [], self.worker_sites)
-        if len(recent.rounds) < _MIN_LEFT_OUT_WINDOW:
-            return []
-        result = []
+        recent, result = self.select_rounds(self.records[-LEFT_OUT_WINDOW - 1 :], self.timings, self.worker_sites), []
         for index, totals in enumerate(recent.worker_totals):
-            if totals.trust_sum < _LEFT_OUT_TRUST * len(recent.rounds):
+            is_judged = totals.round_count >= _MIN_LEFT_OUT_WINDOW and index not in self.records[-1].revoked
+            if is_judged and totals.trust_sum < _LEFT_OUT_TRUST * totals.round_count:
                 reasons = totals.reasons + Counter({"down-weighted": totals.accepted_count})
                 result.append(LeftOutWorker(index, recent.worker_sites[index], reasons.most_common(1)[0][0]))
         return result

@@ -1,18 +1,23 @@
 """Runs the servers or the workers that a cluster file assigns to one host."""
 
+import asyncio
 import contextlib
+import errno
 import socket
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from pullpush.cli.bundles import list_host_credentials, list_server_credentials, list_worker_credentials
-from pullpush.cli.processes import ManagedProcess, hold_lock, log_event, stop_processes
+from pullpush.cli.processes import ManagedProcess, hold_lock, log_event, stop_lock_holder, stop_processes
 from pullpush.cli.supervisor import Supervisor
-from pullpush.cli.topology import create_server_process, create_worker_processes, get_worker_indices
-from pullpush.config import Config
-from pullpush.errors import ConfigError
+from pullpush.cli.topology import create_server_process, create_worker_processes, get_worker_indices, get_worker_name
+from pullpush.config import Config, ServerSpec
+from pullpush.errors import ConfigError, PullPushError, RunFailedError
+from pullpush.protocol.concurrency import LoopThread
 from pullpush.protocol.credentials import get_credentials_path
 
 _LISTED_HOST_COUNT = 8
+_LEADER_TIMEOUT_SECONDS = 2.0
 
 
 def select_host(config: Config, host: str | None) -> str:
@@ -42,27 +47,90 @@ def run_servers(config: Config, host: str | None) -> None:
         is_loopback = (address := socket.gethostbyname(host)).startswith("127.") and address != host
         if is_loopback and not config.is_single_host and not all(server.listen_host for server in servers):
             log_event(f'{host} resolves to {address} here, which others cannot reach; set listen_host = "0.0.0.0"')
-    _supervise(config, host, "server", [create_server_process(config, server.name, None) for server in servers])
+    processes = [create_server_process(config, server.name, None) for server in servers]
+    with hold_lock(_get_lock_path(config, host, "server"), f"`pullpush server` for {host}"):
+        for server in servers:
+            _check_ports(server)
+        _supervise(processes, are_servers=True)
 
 
 def run_workers(config: Config, host: str | None, command: Sequence[str]) -> None:
-    """Returns when every worker has exited with code 0. Raises CrashLoopError if all that remain keep failing."""
+    """Returns when every worker has exited with code 0, was revoked, or has failed after the final round.
+
+    Raises RunFailedError if the run has failed, and CrashLoopError if all workers that remain keep failing.
+    """
     host = select_host(config, host)
     if not (indices := get_worker_indices(config).get(host)):
         raise ConfigError(f"{config.path} has no worker on {host}")
     for name in list_worker_credentials(indices):
         get_credentials_path(config, name)
-    _supervise(config, host, "workers", create_worker_processes(config, indices, command, None))
+    processes = create_worker_processes(config, indices, command, None)
+    indices_by_name = {get_worker_name(index): index for index in indices}
+    with hold_lock(_get_lock_path(config, host, "workers"), f"`pullpush workers` for {host}"):
+        _supervise(processes, should_restart=lambda name: _is_worker_needed(config.path, indices_by_name[name]))
 
 
-def _supervise(config: Config, host: str, command_name: str, processes: Sequence[ManagedProcess]) -> None:
-    lock_path = config.resolve_path(config.run.data_directory, f"{command_name}-{host}.lock")
-    with hold_lock(lock_path, f"`pullpush {command_name}` for {host}"):
+def stop_host(config: Config, host: str | None) -> list[str]:
+    """Stops the host's `workers` and `server` commands, and returns the names of those that were running."""
+    host = select_host(config, host)
+    paths = {name: _get_lock_path(config, host, name) for name in ("workers", "server")}
+    return [name for name, path in paths.items() if path.exists() and stop_lock_holder(path)]
+
+
+def _get_lock_path(config: Config, host: str, command_name: str) -> Path:
+    return config.resolve_path(config.run.data_directory, f"{command_name}-{host}.lock")
+
+
+def _check_ports(server: ServerSpec) -> None:
+    address = server.listen_host or server.host
+    for port in filter(None, (server.listen_port or server.port, server.peer_port)):
         try:
-            for process in processes:
-                process.start()
-                log_event(f"started {process.name}", "info", pid=process.pid)
-            Supervisor(processes, log_event, are_servers=command_name == "server").run()
-        finally:
-            log_event("stopping", "info")
-            stop_processes(processes)
+            socket.create_server((address, port), family=socket.AF_INET6 if ":" in address else socket.AF_INET).close()
+        except OSError as error:
+            if error.errno == errno.EADDRINUSE:  # Not a ConfigError, after which a service manager would give up.
+                raise PullPushError(
+                    f"{address}:{port} of {server.name} is in use; if an earlier run's servers have it, end them with "
+                    "`pullpush stop` on that run's cluster file"
+                ) from None
+
+
+def _is_worker_needed(cluster_file: Path, index: int) -> bool:
+    """Asks the leader, as the exited worker, whether to restart it. Raises RunFailedError if the run has failed."""
+    from pullpush.worker.connection import Connection  # Imported here because it loads Numba.
+
+    connection: Connection | None = None
+
+    async def is_run_open() -> bool:
+        nonlocal connection
+        connection = Connection(Config.load(cluster_file), index)
+        async with asyncio.timeout(_LEADER_TIMEOUT_SECONDS):
+            return not (await connection.wait_for_head(0)).head.is_final
+
+    thread = LoopThread()
+    try:
+        return thread.run(is_run_open())
+    except (TimeoutError, ConfigError):
+        return True
+    except RunFailedError as error:
+        if connection and connection.announcement and connection.announcement.failure:
+            raise RunFailedError(f"the run failed: {error}") from None
+        log_event(f"{error}, so it is not restarted")
+        return False
+    finally:
+        thread.close(connection.transport.close if connection else None)
+
+
+def _supervise(
+    processes: Sequence[ManagedProcess],
+    *,
+    are_servers: bool = False,
+    should_restart: Callable[[str], bool] = lambda _: True,
+) -> None:
+    try:
+        for process in processes:
+            process.start()
+            log_event(f"started {process.name}", "info", pid=process.pid)
+        Supervisor(processes, log_event, are_servers=are_servers, should_restart=should_restart).run()
+    finally:
+        log_event("stopping", "info")
+        stop_processes(processes)

@@ -1,6 +1,8 @@
 """The commands that deploy a run on several hosts. Each imports what it needs, to start quickly."""
 
 import json
+import sys
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -28,6 +30,7 @@ def init(
     rule: Annotated[Rule | None, typer.Option(help="By default spectral.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
+    template: Annotated[Path | None, typer.Option(help="An earlier run's cluster file to take the rest from.")] = None,
     as_json: AsJson = False,
 ) -> None:
     """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
@@ -35,10 +38,14 @@ def init(
     from pullpush.cli.cluster_plan import ClusterPlan
     from pullpush.cli.initial_model import prepare_initial_model
 
-    plan = ClusterPlan(servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by)
+    plan = ClusterPlan(
+        servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
+    )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model)
     bundles = write_bundles(config)
+    for path in sorted(set(config.resolve_path("bundles").iterdir()) - set(bundles.values())):
+        print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
     if as_json:
         print(json.dumps({"cluster_file": str(config.path), "bundles": {host: str(bundles[host]) for host in bundles}}))
         return
@@ -48,13 +55,17 @@ def init(
     print("  pullpush workers cluster.toml -- python train.py    (worker hosts)")
 
 
-def check(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
+def check(
+    cluster_file: ClusterFilePath,
+    wait_seconds: Annotated[int, typer.Option(min=0, help="How long to wait for servers that are starting.")] = 0,
+    as_json: AsJson = False,
+) -> None:
     """Check placement, certificates, reachability, link rates and disk space. Exits with 1 if there is an error."""
     import msgspec
 
     from pullpush.cli.preflight import run_checks
 
-    findings = run_checks(Config.load(cluster_file))
+    findings = run_checks(Config.load(cluster_file), wait_seconds)
     has_error = any(finding.level == "error" for finding in findings)
     if as_json:
         print(json.dumps({"passed": not has_error, "findings": msgspec.to_builtins(findings)}))
@@ -75,6 +86,14 @@ def workers(cluster_file: ClusterFilePath, command: Command, host: Host = None) 
     from pullpush.cli.host import run_workers
 
     run_workers(Config.load(cluster_file), host, command)
+
+
+def stop(cluster_file: ClusterFilePath, host: Host = None) -> None:
+    """Stop this host's `server` and `workers`, and wait until they have exited. Their data stays."""
+    from pullpush.cli.host import stop_host
+
+    names = stop_host(Config.load(cluster_file), host)
+    print(f"Stopped: {', '.join(names)}" if names else f"Nothing runs here for {cluster_file}")
 
 
 def reset_etcd(cluster_file: ClusterFilePath, host: Host = None) -> None:

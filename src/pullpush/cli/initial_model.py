@@ -15,6 +15,7 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays, is_floating
 from pullpush.protocol.model_file import load_model, save_model
 from pullpush.protocol.model_state import compute_model_hash
+from pullpush.protocol.records import Record
 
 
 def write_initial_model(
@@ -48,6 +49,16 @@ def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Pa
             raise ConfigError(f"{path} exists and differs from {warm_start}; start a new run in another directory")
     if command:
         print(f"Keeping {path}; if the model has changed, start a new run in another directory", file=sys.stderr)
+
+
+def check_initial_model(config: Config, first_record: Record) -> None:
+    """Raises ConfigError unless round 0 on the servers is `run.initial_model`, if this machine has that file."""
+    path = config.resolve_path(config.run.initial_model)
+    if path.exists() and compute_model_hash(load_model(path)[0]) != first_record.commit.model_hash:
+        raise ConfigError(
+            f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
+            "stop them, and copy the bundles to new directories"
+        )
 
 
 def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], source: str) -> dict[str, Array]:

@@ -167,9 +167,9 @@ def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> 
 
 def _format_record(record: "Record") -> str:
     remarks = {
-        "filtered": [str(each.worker) for each in record.sealed if each.trust == 0],
-        "under half weight": [str(each.worker) for each in record.sealed if 0 < each.trust < 0.5],
-        "refused": [f"{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
+        "filtered": [f"#{each.worker}" for each in record.sealed if each.trust == 0],
+        "under half weight": [f"#{each.worker}" for each in record.sealed if 0 < each.trust < 0.5],
+        "refused": [f"#{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
     }
     time = datetime.fromtimestamp(record.committed_at).isoformat(" ", "seconds")
     parts = [

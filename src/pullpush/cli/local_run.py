@@ -22,6 +22,7 @@ from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.summary import describe_record, write_run_outputs
 from pullpush.cli.supervisor import Supervisor, create_crash_loop_error
+from pullpush.cli.topology import get_worker_name
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
@@ -143,7 +144,12 @@ class LocalRun:
     def _supervise(self, processes: Sequence[ManagedProcess], extra: dict[str, Any]) -> dict[str, Any]:
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
-        workers = Supervisor(processes, print_message, stable_seconds=math.inf)
+        workers = Supervisor(
+            processes,
+            print_message,
+            stable_seconds=math.inf,
+            should_restart=lambda name: name not in map(get_worker_name, monitor.revoked),
+        )
 
         def wait_for_workers(timeout_seconds: float) -> None:
             deadline = time.monotonic() + timeout_seconds

@@ -29,6 +29,7 @@ for function in (
     host_commands.server,
     host_commands.workers,
     run_commands.wait,
+    host_commands.stop,
     host_commands.reset_etcd,
 ):
     app.command(rich_help_panel="Deploy")(function)

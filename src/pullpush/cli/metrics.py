@@ -1,7 +1,7 @@
-"""Prometheus metrics of a whole run, read from its servers at each scrape."""
+"""Prometheus metrics of a whole run."""
 
 import contextlib
-import threading
+import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
@@ -15,44 +15,51 @@ from pullpush.cli.run_files import RunFiles
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
 
+_REFRESH_SECONDS = 5.0
+
 
 class RunCollector(Collector):
-    """A metric whose source is down is left out; `pullpush_state` is always present."""
+    """A metric whose source is down is left out; `pullpush_state` is always present.
+
+    A scrape gets the last reading, because during an outage a reading outlasts Prometheus's scrape timeout.
+    """
 
     def __init__(self, client: Client, files: RunFiles) -> None:
         self._client, self._files = client, files
-        self._lock = threading.Lock()
+        self.refresh()
+        self.registry = CollectorRegistry()
+        self.registry.register(self)
+
+    def refresh(self) -> None:
+        """Reads the run once."""
+        overview, recent = read_overview(self._client, self._files)
+        families = list(_describe_overview(overview))
+        if recent and recent.rounds:
+            with contextlib.suppress(UnavailableError):
+                families += _describe_history(recent, self._client)
+        self._families = [family for family in families if family.samples]
 
     def collect(self) -> list[Metric]:
-        """Reads the run once."""
-        with self._lock:
-            overview, recent = read_overview(self._client, self._files)
-            families = list(_describe_overview(overview))
-            if recent and recent.rounds:
-                with contextlib.suppress(UnavailableError):
-                    families += _describe_history(recent, self._client)
-        return [family for family in families if family.samples]
+        """Returns the last reading."""
+        return self._families
 
 
 def render_metrics(client: Client, files: RunFiles) -> str:
     """Returns the metrics in the text exposition format."""
-    return generate_latest(_create_registry(client, files)).decode()
+    return generate_latest(RunCollector(client, files).registry).decode()
 
 
 def serve_metrics(client: Client, files: RunFiles, host: str, port: int) -> None:
     """Serves /metrics until the process is interrupted."""
+    collector = RunCollector(client, files)
     try:
-        _, thread = start_http_server(port, host, _create_registry(client, files))
+        start_http_server(port, host, collector.registry)
     except OSError as error:
         raise ConfigError(f"cannot listen on {host}:{port}: {error.strerror}") from None
     print(f"Serving http://{host}:{port}/metrics", flush=True)
-    thread.join()
-
-
-def _create_registry(client: Client, files: RunFiles) -> CollectorRegistry:
-    registry = CollectorRegistry()
-    registry.register(RunCollector(client, files))
-    return registry
+    while True:
+        time.sleep(_REFRESH_SECONDS)
+        collector.refresh()
 
 
 def _create_gauge(name: str, description: str, value: float | None) -> Metric:
@@ -81,21 +88,22 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauges("replica_healthy", "1 if the replica answers and has no problem.", "server", health)
     free_bytes = {name: each.free_bytes for name, each in overview.replicas.items()}
     yield _create_gauges("replica_free_bytes", "Free space on the replica's disk.", "server", free_bytes)
+    yield _create_gauges(
+        "server_up", "1 if the server answers the exporter and the leader.", "server", overview.servers
+    )
+    yield _create_gauge("planned_rounds", "The schedule, less rounds skipped for finish_by.", overview.planned_rounds)
+    yield _create_gauge("remaining_seconds", "Estimated time to the final commit.", overview.remaining_seconds)
     if leader := overview.leader:
-        yield _create_gauge("planned_rounds", "The length of the schedule.", leader.rounds)
-        yield _create_gauge("remaining_seconds", "Estimated time to the final commit.", leader.remaining_seconds)
         yield _create_gauge("quorum", "Contributions that a commit needs.", leader.quorum)
         yield _create_gauge("contributions", "Complete contributions to the open round.", leader.contribution_count)
         yield _create_gauge("revoked_workers", "Workers that the operator has revoked.", len(leader.revoked))
-        yield _create_gauge("unreachable_servers", "Servers that the leader misses.", len(leader.unreachable_servers))
         connected = dict.fromkeys(overview.site_sizes, 0) | leader.connected_workers
         yield _create_gauges("connected_workers", "Workers connected to the leader.", "site", connected)
 
 
 def _describe_history(recent: History, client: Client) -> Iterator[Metric]:
-    timings = {each.round: each for each in client.get_timings()}
-    recent_timings = [timings[record.round] for record in recent.rounds if record.round in timings]
-    recent, window = History(recent.records, recent_timings, recent.worker_sites), f"the last {LEFT_OUT_WINDOW} rounds"
+    timings, window = client.get_timings(), f"the last {LEFT_OUT_WINDOW} rounds"
+    recent = History.select_rounds(recent.records, timings, recent.worker_sites)
     yield _create_gauge(
         "contributors", "Workers with weight in the newest commit.", len(recent.rounds[-1].contributors)
     )
@@ -111,5 +119,5 @@ def _describe_history(recent: History, client: Client) -> Iterator[Metric]:
     yield _create_gauges("acceptance", f"Part of the site's workers with weight in {window}.", "site", acceptance)
     sent_bytes = CounterMetricFamily("pullpush_site_sent_bytes", "Payload bytes that left the site.", labels=["site"])
     for site in recent.site_totals:
-        sent_bytes.add_metric([site], sum(each.site_bytes.get(site, 0) for each in timings.values()))
+        sent_bytes.add_metric([site], sum(each.site_bytes.get(site, 0) for each in timings))
     yield sent_bytes

@@ -4,16 +4,18 @@ import contextlib
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Self
 
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
+from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.run_files import RunFiles
 from pullpush.cli.supervisor import POLL_SECONDS
-from pullpush.client import Client
+from pullpush.client import FAILURE_FILE_NAME, Client
 from pullpush.config import Config
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol.messages import RunStatus
@@ -31,12 +33,19 @@ def print_message(message: str) -> None:
     console.print(message, soft_wrap=True)
 
 
+def write_failure_file(directory: Path, reason: str) -> None:
+    """Tells the run's readers that no more rounds will follow."""
+    with contextlib.suppress(OSError):  # A full disk must not hide the error itself.
+        (directory / FAILURE_FILE_NAME).write_text(reason + "\n", "utf-8")
+
+
 class RunMonitor:
-    """A progress bar on a terminal, and otherwise a line per commit."""
+    """A progress bar on a terminal, and otherwise a line per commit. Writes the failure file if the run fails."""
 
     def __init__(self, config: Config) -> None:
         self.config = config
         self.head: Record | None = None
+        self.revoked: Collection[int] = ()
         self._files = RunFiles(config.path, config.path)
         self._events: queue.SimpleQueue[Record | RunStatus | str | Exception] = queue.SimpleQueue()
         self._is_closed = threading.Event()
@@ -55,13 +64,16 @@ class RunMonitor:
         self._task = self._progress.add_task("starting", total=config.run.rounds)
 
     def __enter__(self) -> Self:
+        self.config.resolve_path(FAILURE_FILE_NAME).unlink(missing_ok=True)
         self._progress.start()
         for function in (self._follow_commits, self._poll_status):
             threading.Thread(target=self._run_reader, args=[function], daemon=True).start()
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         self._is_closed.set()
+        if isinstance(error, RunFailedError | CrashLoopError):
+            write_failure_file(self.config.path.parent, str(error).removeprefix("the run failed: ").splitlines()[0])
         if console.is_terminal:
             self._progress.stop()
 
@@ -87,8 +99,10 @@ class RunMonitor:
     def _handle_event(self, event: Record | RunStatus | str | Exception) -> None:
         if isinstance(event, Exception):
             raise event
-        if isinstance(event, RunStatus) and event.state == "failed":
-            raise RunFailedError(f"the run failed: {event.reason}")
+        if isinstance(event, RunStatus):
+            self.revoked = event.revoked
+            if event.state == "failed":
+                raise RunFailedError(f"the run failed: {event.reason}")
         if isinstance(event, Record):
             self.head, self._reported_at = event, time.monotonic()
             self._model_hashes[event.round] = event.commit.model_hash
@@ -97,10 +111,11 @@ class RunMonitor:
         if evaluations := self._files.read_evaluations(self._model_hashes):
             self._accuracy = f"accuracy {evaluations[-1].accuracy:.1%}  "
         if self.head and self.head.round:
-            completed, description = self.head.commit.schedule_round, self._accuracy + self._describe_round(self.head)
-            self._progress.update(self._task, completed=completed, description=description)
+            completed, description = self.head.round, self._accuracy + self._describe_round(self.head)
+            total = self.config.run.rounds - (self.head.commit.schedule_round - completed)
+            self._progress.update(self._task, completed=completed, total=total, description=description)
             if isinstance(event, Record) and not console.is_terminal:
-                print_message(f"round {completed}/{self.config.run.rounds}  {description}")
+                print_message(f"round {completed}/{total}  {description}")
         else:
             self._progress.update(self._task, description=self._reason)
         if time.monotonic() - self._reported_at > _STALL_SECONDS and not self.is_final:
@@ -130,6 +145,7 @@ class RunMonitor:
 
     def _poll_status(self, client: Client) -> None:
         while not self._is_closed.wait(_STATUS_INTERVAL_SECONDS):
+            self.config = client.config or self.config  # The operator may add workers or move finish_by.
             try:
                 self._events.put(client.get_status())
             except (UnavailableError, RefusedError):

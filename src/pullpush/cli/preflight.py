@@ -1,21 +1,24 @@
 """`pullpush check`: the faults of a deployment that can be found before a night is lost to them."""
 
 import asyncio
+import contextlib
+import itertools
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
-import numpy as np
 from msgspec import Struct
 
 from pullpush.algorithm.codec import get_encoded_size
 from pullpush.cli.bundles import load_certificate
-from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.initial_model import check_initial_model
+from pullpush.cli.survey import Survey, survey_servers
+from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
-from pullpush.errors import PullPushError
+from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol.credentials import OPERATOR
 from pullpush.protocol.layout import Layout, describe_arrays
 from pullpush.protocol.messages import ReplicaStatus
@@ -23,9 +26,8 @@ from pullpush.protocol.model_file import load_model
 from pullpush.protocol.transport import Transport
 
 _EXPIRY_WARNING = timedelta(days=30)
-_TIMEOUT_SECONDS = 5.0
-_PROBE_SIZES = (2**18, 2**21, 2**24)
-_PROBE_SECONDS = 0.3
+_MAX_CLOCK_OFFSET_SECONDS = 10.0
+_MAX_PROBED_HOST_COUNT = 3
 _SLOW_LINK_SECONDS = 10.0
 _RECORD_BYTES_PER_WORKER = 100
 _FILE_OVERHEAD_BYTES = 4096
@@ -36,24 +38,47 @@ class Finding(Struct, frozen=True):
     """One line of the result."""
 
     level: Literal["ok", "warning", "error"]
-    topic: Literal["placement", "certificates", "deadline", "reachability", "link", "disk"]
+    topic: Literal["placement", "certificates", "model", "deadline", "reachability", "link", "disk"]
     message: str
 
 
-def run_checks(config: Config) -> list[Finding]:
-    """Checks the files on this machine, and then the servers, which must be running."""
-    now = datetime.now(UTC)
-    tensors, specs = load_model(config.resolve_path(config.run.initial_model))
-    layout = Layout(specs or describe_arrays(tensors))
-    findings = [*check_placement(config), *check_certificates(config, now)]
-    if config.run.finish_by and config.run.finish_by < now:
-        findings.append(Finding("error", "deadline", f"run.finish_by = {config.run.finish_by.isoformat()} has passed"))
-    return findings + asyncio.run(_check_servers(config, layout))
+def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
+    """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to answer."""
+    with Client(config.path, timeout_seconds=0) as client:
+        tensors, specs = load_model(config.resolve_path(config.run.initial_model))
+        layout, deadline = Layout(specs or describe_arrays(tensors)), time.monotonic() + wait_seconds
+        while (survey := asyncio.run(survey_servers(config))).problems and time.monotonic() < deadline:
+            time.sleep(1)
+        heads = [status.head for status in survey.replicas.values() if status.head]
+        head, now = max(heads, key=lambda record: record.round, default=None), datetime.now(UTC)
+        findings = [*check_placement(config, head.revoked if head else ()), *check_certificates(config, now)]
+        if head:
+            try:
+                with contextlib.suppress(UnavailableError):
+                    check_initial_model(config, client.get_records(0, 0)[0])
+            except ConfigError as error:
+                findings.append(Finding("error", "model", str(error)))
+    if not (head and head.commit.is_final):
+        findings += check_deadline(config, survey, now)
+    findings += [*_check_hosts(config, survey), *asyncio.run(_check_links(config, survey, layout))]
+    return findings + list(check_disks(config, layout, survey.replicas))
 
 
-def check_placement(config: Config) -> list[Finding]:
+def check_deadline(config: Config, survey: Survey, now: datetime) -> Iterator[Finding]:
+    """Reports a `finish_by` that has passed, and coordinators whose clocks would misplace it."""
+    if not config.run.finish_by:
+        return
+    if config.run.finish_by < now:
+        yield Finding("error", "deadline", f"run.finish_by = {config.run.finish_by.isoformat()} has passed")
+    for server in config.get_servers("coordinator"):
+        if abs(offset := survey.clock_offsets.get(server.name, 0)) > _MAX_CLOCK_OFFSET_SECONDS:
+            message = f"the clock of {server.host} differs from this machine's by {offset:+.0f} s; synchronize them"
+            yield Finding("warning", "deadline", message)
+
+
+def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Finding]:
     """Reports what the loss of one site would stop. With fewer than three sites no placement can avoid that."""
-    site_sizes = Counter(config.worker_sites)
+    site_sizes = Counter(site for index, site in enumerate(config.worker_sites) if index not in revoked)
     sites = sorted({*site_sizes, *(server.site for server in config.servers.values())})
     level: Literal["warning", "error"] = "error" if len(sites) > 2 else "warning"
     findings = []
@@ -65,7 +90,7 @@ def check_placement(config: Config) -> list[Finding]:
             required_count = len(servers) // 2 + 1 if role in ("replica", "etcd") else 1
             if servers and (count := sum(server.site != site for server in servers)) < required_count:
                 problems.append(f"{count} of {len(servers)} {role} servers ({required_count} needed)")
-        remaining_count = config.worker_count - site_sizes[site]
+        remaining_count = site_sizes.total() - site_sizes[site]
         if remaining_count < config.quorum:
             problems.append(f"{remaining_count} workers for a quorum of {config.quorum}")
         elif remaining_count - 2 * config.byzantine_count < config.quorum and site in site_sizes:
@@ -99,7 +124,10 @@ def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
         if expiry > end + _EXPIRY_WARNING:
             yield Finding("ok", "certificates", f"all {len(paths)} are valid until {expiry:%Y-%m-%d}")
         else:
-            message = f"{name} is valid only until {expiry:%Y-%m-%d %H:%M} UTC; issue new credentials with `init`"
+            message = (
+                f"{name} is valid only until {expiry:%Y-%m-%d %H:%M} UTC; stop all hosts, delete "
+                f"{paths[0].parent}/*.pem, run `init` and copy the bundles"
+            )
             yield Finding("warning" if expiry > end else "error", "certificates", message)
 
 
@@ -119,69 +147,49 @@ def check_disks(config: Config, layout: Layout, statuses: Mapping[str, ReplicaSt
     free_bytes = {}
     for name, status in statuses.items():
         host = config.servers[name].host
-        required_bytes[host] += estimate_replica_bytes(config, layout, status.head.round + 1 if status.head else 0)
+        first_round = status.head.commit.schedule_round + 1 if status.head else 0
+        required_bytes[host] += estimate_replica_bytes(config, layout, first_round)
         free_bytes[host] = status.free_bytes
         if status.problem:
             yield Finding("warning", "disk", f"{name}: {status.problem}")
     for host, size in required_bytes.items():
         free = free_bytes[host]
-        message = f"{host} has {free / 1e9:.3g} GB free, and the remaining rounds need {size / 1e9:.3g} GB"
+        message = f"{host} has {free / 1e9:,.2f} GB free, and the remaining rounds need {size / 1e9:,.2f} GB"
         yield Finding("error" if free < size else "warning" if free < _DISK_MARGIN * size else "ok", "disk", message)
 
 
-async def _check_servers(config: Config, layout: Layout) -> list[Finding]:
-    transport = Transport(config, OPERATOR)
-    statuses: dict[str, ReplicaStatus] = {}
+def _check_hosts(config: Config, survey: Survey) -> Iterator[Finding]:
+    host_servers = defaultdict(list)
+    for server in config.servers.values():
+        host_servers[server.host].append(server)
+    for host, servers in host_servers.items():
+        label = f"{host} (site {servers[0].site})"
+        if failed := [server.name for server in servers if server.name in survey.problems]:
+            message = f"{label}: no answer from {', '.join(failed)}; {survey.problems[failed[0]]}"
+            yield Finding("error", "reachability", message)
+        else:
+            yield Finding("ok", "reachability", f"{label}: every server answers")
 
-    async def find_problem(server: ServerSpec) -> str | None:
+
+async def _check_links(config: Config, survey: Survey, layout: Layout) -> list[Finding]:
+    """Measures between one aggregator of each site or, if there is only one site, between its first hosts."""
+    aggregators = [each for each in config.get_servers("aggregator") if each.name not in survey.problems]
+    ends = list({each.site: each for each in aggregators}.values())
+    if len(ends) == 1:
+        ends = list({each.host: each for each in aggregators}.values())[:_MAX_PROBED_HOST_COUNT]
+    transport = Transport(config, OPERATOR)
+
+    async def check_link(source: ServerSpec, target: ServerSpec) -> Finding:
+        label = f"{source.host} (site {source.site}) to {target.host} (site {target.site})"
         try:
-            if server.role == "etcd":
-                await asyncio.to_thread(EtcdGateway(config).check_voting, server)
-            elif server.role == "replica":
-                statuses[server.name] = await transport.call(
-                    server.name, "/status", None, ReplicaStatus, idle_seconds=_TIMEOUT_SECONDS
-                )
-            else:
-                await transport.call(server.name, "/ping", None, float, idle_seconds=_TIMEOUT_SECONDS)
+            rate = await transport.call(source.name, "/measure", target.name, float, idle_seconds=120)
         except PullPushError as error:
-            return str(error)
-        return None
+            return Finding("error", "link", f"{label}: {error}")
+        seconds = get_encoded_size(layout.value_count, config.algorithm.download_bits) / rate
+        message = f"{label}: {8 * rate / 1e6:,.0f} Mbit/s, or {seconds:,.1f} s for a round's aggregate"
+        return Finding("warning" if seconds > _SLOW_LINK_SECONDS else "ok", "link", message)
 
     try:
-        servers = list(config.servers.values())
-        problems = dict(zip(servers, await asyncio.gather(*map(find_problem, servers)), strict=True))
-        host_servers = defaultdict(list)
-        for server in servers:
-            host_servers[server.host].append(server)
-        findings = []
-        for host, local in host_servers.items():
-            label = f"{host} (site {local[0].site})"
-            if failed := [server for server in local if problems[server]]:
-                message = f"{label}: no answer from {', '.join(each.name for each in failed)}; {problems[failed[0]]}"
-                findings.append(Finding("error", "reachability", message))
-            else:
-                findings.append(Finding("ok", "reachability", f"{label}: all {len(local)} servers answer"))
-            if answering := [server for server in local if server not in failed and server.role != "etcd"]:
-                findings.append(await _check_link(transport, answering[0], layout))
-        return findings + list(check_disks(config, layout, statuses))
+        return [await check_link(source, target) for source, target in itertools.combinations(ends, 2)]
     finally:
         await transport.close()
-
-
-async def _check_link(transport: Transport, server: ServerSpec, layout: Layout) -> Finding:
-    """Sends growing payloads until one takes long enough to give a rate."""
-    try:
-        for size in (0, *_PROBE_SIZES):
-            started_at = time.monotonic()
-            await transport.fetch(server.name, "/probe", np.zeros(size, np.uint8), idle_seconds=60)
-            seconds = time.monotonic() - started_at
-            if size and seconds > _PROBE_SECONDS:
-                break
-    except PullPushError as error:
-        return Finding("error", "link", str(error))
-    aggregate_seconds = seconds * get_encoded_size(layout.value_count, transport.config.algorithm.download_bits) / size
-    message = (
-        f"{8 * size / seconds / 1e6:,.0f} Mbit/s from here to {server.host} (site {server.site}), "
-        f"or {aggregate_seconds:.2g} s for a round's aggregate"
-    )
-    return Finding("warning" if aggregate_seconds > _SLOW_LINK_SECONDS else "ok", "link", message)

@@ -6,8 +6,8 @@ import functools
 import json
 import os
 import signal
+import socket
 import subprocess
-import sys
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -135,7 +135,8 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
 def log_event(message: str, level: str = "warning", **fields: object) -> None:
     """Writes a JSON line to standard error, in the servers' format."""
     line = {"time": round(time.time(), 3), "level": level, **fields, "message": message}
-    sys.stderr.write(json.dumps(line) + "\n")
+    with contextlib.suppress(OSError):  # A log on a full disk must not stop the servers.
+        os.write(2, json.dumps(line).encode() + b"\n")
 
 
 @contextlib.contextmanager
@@ -151,4 +152,21 @@ def hold_lock(path: Path, holder: str) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConfigError(f"{holder} is already running and holds {path}") from None
+        file.truncate(0)
+        with contextlib.suppress(OSError):  # Servers must start on a full disk too.
+            os.write(file.fileno(), f"{os.getpid()} {socket.gethostname()}".encode())
         yield
+
+
+def stop_lock_holder(path: Path) -> bool:
+    """Sends SIGTERM to the process inside `hold_lock(path)`, and waits for it. Returns False if there is none."""
+    with path.open("r+") as file:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return False
+        pid, _, machine = file.read().partition(" ")
+        if machine != socket.gethostname():
+            raise ConfigError(f"{path} is held by a process on {machine or 'an unknown machine'}; stop it there")
+        os.kill(int(pid), signal.SIGTERM)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        return True

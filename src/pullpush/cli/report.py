@@ -32,6 +32,7 @@ def render_report(history: History, files: RunFiles) -> str:
         history=history,
         manifest=history.records[0].manifest,
         summary=summarize_history(history),
+        skipped_count=history.records[-1].commit.schedule_round - history.records[-1].round,
         last_commit_time=datetime.fromtimestamp(history.records[-1].committed_at, UTC),
         evaluation=evaluations[-1] if evaluations else None,
         charts=draw_charts(history, evaluations),

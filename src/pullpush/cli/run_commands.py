@@ -113,21 +113,27 @@ def run(
 
 def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
     """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
+    from pullpush.cli.initial_model import check_initial_model
     from pullpush.cli.monitor import RunMonitor
     from pullpush.cli.summary import write_run_outputs
     from pullpush.client import Client
     from pullpush.config import Config
 
     config = Config.load(cluster_file)
-    with RunMonitor(config) as monitor:
-        while not monitor.is_final and not monitor.is_overdue:
-            monitor.poll()
     with Client(cluster_file) as client:
+        with RunMonitor(config) as monitor:
+            while not monitor.head and not monitor.is_overdue:
+                monitor.poll()
+            check_initial_model(config, client.get_records(0, 0)[0])
+            while not monitor.is_final and not monitor.is_overdue:
+                monitor.poll()
         summary = write_run_outputs(client, cluster_file.parent, {})
     _print_summary(summary, cluster_file.parent, as_json)
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
+    from pullpush.cli.monitor import write_failure_file
+
     formats = {
         "rounds": "{} rounds",
         "wall_seconds": "{:.1f} s",
@@ -141,6 +147,7 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
         lines.append(f"Report: {summary['report']}")
     print(json.dumps(summary | {"output_directory": str(directory)}) if as_json else "\n".join(lines), flush=True)
     if not summary["is_final"]:
+        write_failure_file(directory, "finish_by passed before the last round")
         raise OverdueError(
             f"finish_by passed before the last round, so the model is that of round {summary['rounds']}; "
             "resume with a later finish_by to complete the schedule"

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from pullpush.cli.history import History
-from pullpush.cli.run_files import CLUSTER_FILE_NAME, RunFiles
+from pullpush.cli.run_files import RunFiles
 from pullpush.client import Client
 from pullpush.protocol.files import write_durably
 from pullpush.protocol.records import Record
@@ -55,9 +55,9 @@ def summarize_history(history: History) -> dict[str, Any]:
 def write_run_outputs(client: Client, output_directory: Path, extra: Mapping[str, Any]) -> dict[str, Any]:
     """Writes model.safetensors, rounds.jsonl and summary.json for the newest commit, and returns the summary.
 
-    The directory's cluster file gives the sites, and its evaluations the accuracy. `extra` is added to the summary.
+    The client's cluster file gives the sites, and its evaluations the accuracy. `extra` joins the summary.
     """
-    files = RunFiles(output_directory / CLUSTER_FILE_NAME, output_directory / CLUSTER_FILE_NAME)
+    files = RunFiles.locate(client.config.path if client.config else output_directory)
     history = History.read(client, files.load_worker_sites())
     head = client.export(output_directory / "model.safetensors", history.records[-1].round)
     lines = [msgspec.json.encode(describe_record(record)) + b"\n" for record in history.rounds]

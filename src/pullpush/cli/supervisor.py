@@ -42,7 +42,8 @@ class Supervisor:
     """Watches started processes. A worker that exits with code 0 is finished; a server never is.
 
     A process is crash-looping after CRASH_LOOP_FAILURE_COUNT failures in a row, and is still restarted. The count
-    starts again at `reset_failure_counts`, or when the process has run for `stable_seconds`.
+    starts again at `reset_failure_counts`, or when the process has run for `stable_seconds`. A failure finishes the
+    process if `should_restart` returns False for its name.
     """
 
     def __init__(
@@ -52,8 +53,10 @@ class Supervisor:
         *,
         are_servers: bool = False,
         stable_seconds: float = 60.0,
+        should_restart: Callable[[str], bool] = lambda _: True,
     ) -> None:
         self._entries = [_Entry(process, time.monotonic()) for process in processes]
+        self._should_restart = should_restart
         self._report, self._are_servers, self._stable_seconds = report, are_servers, stable_seconds
 
     def poll(self, *, restart: bool = True) -> None:
@@ -73,13 +76,13 @@ class Supervisor:
             elif exit_code == 0 and not self._are_servers:
                 entry.is_finished, entry.failure_count = True, 0
             else:
-                self._record_failure(entry, exit_code, restart)
+                self._record_failure(entry, exit_code, restart and self._should_restart(entry.process.name))
 
     def _record_failure(self, entry: _Entry, exit_code: int, restart: bool) -> None:
         description = f"{entry.process.name} {describe_exit(exit_code)}"
         entry.last_failure = f"{description}\n{entry.process.read_log_tail()}".strip()
         if not restart:
-            entry.is_finished = True
+            entry.is_finished, entry.failure_count = True, 0
             self._report(entry.last_failure)
             return
         delay = min(_FIRST_DELAY_SECONDS * 2 ** min(entry.failure_count, 16), _MAX_DELAY_SECONDS)

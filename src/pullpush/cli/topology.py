@@ -77,6 +77,11 @@ def get_worker_indices(config: Config) -> dict[str, list[int]]:
     return dict(host_indices)
 
 
+def get_worker_name(index: int) -> str:
+    """Returns the name of a worker's process."""
+    return f"worker-{index}"
+
+
 def get_worker_environment(config: Config, index: int, local_indices: Sequence[int]) -> dict[str, str]:
     """Returns the variables that tell a worker who it is. `local_indices` are the workers of its host."""
     values = {
@@ -99,9 +104,9 @@ def create_worker_processes(
     """Returns one copy of `command` per worker index, not yet started, at a lower priority than the servers."""
     return [
         ManagedProcess(
-            f"worker-{index}",
+            get_worker_name(index),
             command,
-            log_directory / f"worker-{index}.log" if log_directory else None,
+            log_directory / f"{get_worker_name(index)}.log" if log_directory else None,
             get_worker_environment(config, index, indices),
             niceness=get_worker_niceness(len(indices)),
         )

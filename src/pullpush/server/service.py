@@ -19,6 +19,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol.concurrency import race
 from pullpush.protocol.credentials import Identity, create_tls_context
+from pullpush.protocol.link_probe import measure_link_rate
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.transport import (
     CHUNK_SIZE,
@@ -96,7 +97,8 @@ class Service(ABC):
         self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
         self._request_counts: Counter[Identity] = Counter()
         self.add_route("ping", self._handle_ping, ["operator"])
-        self.add_route("probe", self._handle_probe, ["operator"])
+        self.add_route("probe", self._handle_probe, ["aggregator"])
+        self.add_route("measure", self._handle_measure, ["operator"])
 
     @property
     def config(self) -> Config:
@@ -182,3 +184,6 @@ class Service(ABC):
 
     async def _handle_probe(self, call: Call) -> int:
         return len(await call.read_body())
+
+    async def _handle_measure(self, call: Call) -> float:
+        return await measure_link_rate(self.transport, await call.read_message(str))
