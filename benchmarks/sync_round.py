@@ -5,7 +5,9 @@ On one machine:
     python -m benchmarks.sync_round local --workers 64 --parameters 25000000 --compute-seconds 13
 
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
-`pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere.
+`pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
+options. Workers are spread evenly over hosts, so sites with more hosts are larger. During a run, `traffic` on a host
+counts the bytes that it sends to other sites.
 """
 
 import argparse
@@ -14,8 +16,11 @@ import gc
 import itertools
 import json
 import multiprocessing
+import re
 import shutil
+import socket
 import statistics
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -54,12 +59,20 @@ def create_tensors(options):
 def run_worker(options, config, index, tensors, specs, noise):
     generator = np.random.default_rng(index)
     local_steps = config.run.local_steps
+    is_joiner = options.join_after_seconds is not None and index % 4 == 0
+    if is_joiner:
+        time.sleep(options.join_after_seconds)
+        tensors = {name: np.zeros_like(array) for name, array in tensors.items()}  # So it needs the snapshot.
+    joining_at = time.monotonic()
     with ArrayWorker(tensors, config.path, specs=specs, index=index) as worker:
+        if is_joiner:
+            seconds = round(time.monotonic() - joining_at, 2)
+            print(json.dumps({"worker": index, "joined": worker.verified_commit.round, "seconds": seconds}), flush=True)
         while current := worker.begin_round():
             started = time.monotonic()
             slowdowns = get_slowdowns(config.worker_count, current.number, options.seed)
             slowdown = slowdowns[index] / np.median(slowdowns) if options.stragglers else 1.0
-            seconds = options.compute_seconds * slowdown
+            seconds = options.compute_seconds * (3 if config.worker_sites[index] == options.slow_site else slowdown)
             if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
                 seconds -= time.time() % seconds
             offset = generator.integers(len(noise) - len(worker.parameters))
@@ -99,21 +112,27 @@ def summarize(config, first_round=WARMUP_ROUNDS):
         timings = [each for each in client.get_timings() if each.round > first_round]
     history = History(records, timings, config.worker_sites)
     sealed = [member for record in history.rounds for member in record.sealed if member.trust]
+    sites = config.worker_sites
     phases = ("collect_seconds", "weigh_seconds", "reduce_seconds", "commit_seconds")
     return {
         "workers": config.worker_count,
         "aggregators": len(config.get_servers("aggregator")),
         "quorum": config.quorum,
         "rounds": len(history.rounds),
-        "round_seconds": [round(seconds, 2) for seconds in history.round_seconds[:30]],
+        "round_seconds": [round(seconds, 2) for seconds in history.round_seconds[:100]],
         "round_seconds_median": statistics.median(history.round_seconds),
         **{phase: statistics.median(getattr(each, phase) for each in timings) for phase in phases},
         "steps_mean": statistics.mean(member.steps for member in sealed),
         "committed_steps_per_second": sum(member.steps for member in sealed) / sum(history.round_seconds),
         "discarded_seconds": history.machine_seconds["discarded"],
         "acceptance": {site: round(totals["acceptance"], 3) for site, totals in history.site_totals.items()},
+        "steps_by_site": {
+            site: round(statistics.mean([each.steps for each in sealed if sites[each.worker] == site] or [0]))
+            for site in dict.fromkeys(sites)
+        },
         "site_megabytes_max": max(max(each.site_bytes.values()) for each in timings) / 1e6,
         "utilization": history.utilization,
+        "sync_seconds": [each.sync_seconds and round(each.sync_seconds, 2) for each in timings[:100]],
         "sync_seconds_median": history.get_sync_seconds(0.5),
         "sync_seconds_p99": history.get_sync_seconds(0.99),
     }
@@ -194,6 +213,24 @@ def run_host_workers(options):
         worker.join()
 
 
+def read_sent_bytes():
+    """Returns the kernel's count for each open TCP connection, by its two addresses. It includes retransmissions."""
+    output = subprocess.run(["ss", "-tinH4O"], capture_output=True, text=True, check=True).stdout
+    matches = ((line.split(), re.search(r"bytes_sent:(\d+)", line)) for line in output.splitlines())
+    return collections.Counter({(fields[3], fields[4]): int(match[1]) for fields, match in matches if match})
+
+
+def run_traffic(options):
+    """Counts over --rounds periods of --compute-seconds, which is the length of a round under --together."""
+    document = load_config(options).document
+    sites = {socket.gethostbyname(each.host): each.site for each in (*document.servers, *document.workers)}
+    own_site, before = sites[socket.gethostbyname(options.host)], read_sent_bytes()
+    time.sleep(options.rounds * options.compute_seconds)
+    counts = (read_sent_bytes() - before).items()
+    total = sum(count for (_, peer), count in counts if sites.get(peer.split(":")[0], own_site) != own_site)
+    print_figures({"site": own_site, "megabytes_to_other_sites_per_round": total / 1e6 / options.rounds})
+
+
 def main():
     commands = {
         "local": run_local,
@@ -202,6 +239,7 @@ def main():
             options.directory / "initial.safetensors", *create_tensors(options)
         ),
         "workers": run_host_workers,
+        "traffic": run_traffic,
         "report": lambda options: print_figures(summarize(load_config(options))),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -217,6 +255,8 @@ def main():
     parser.add_argument(
         "--trace", action="store_true", help="print each worker's seconds from its last step to each phase"
     )
+    parser.add_argument("--slow-site", help="all workers of this site need 3x the median time")
+    parser.add_argument("--join-after-seconds", type=float, help="every fourth worker starts this late")
     parser.add_argument("--deadline-seconds", type=float)
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
     parser.add_argument("--rule", default="spectral")
