@@ -60,7 +60,9 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
     if config.servers[name].role == "etcd":
         find_etcd()
         module = "pullpush.cli.etcd_member"
-    return ManagedProcess(name, [sys.executable, "-P", "-m", module, str(config.path), name], log_path)
+    command = [sys.executable, "-P", "-m", module, str(config.path), name]
+    # With an arena per thread, glibc keeps about 20 MB more in an aggregator and 40 MB more in a replica.
+    return ManagedProcess(name, command, log_path, {"MALLOC_ARENA_MAX": "1"})
 
 
 def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:
