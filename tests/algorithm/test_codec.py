@@ -41,13 +41,18 @@ def test_non_finite_value_is_not_hidden(bits, value):
 
 
 @seeded
-@given(st.lists(vectors, min_size=1, max_size=4), all_bits)
-def test_weighted_sum_is_the_float32_sum_in_order(rows, bits):
+@given(st.lists(vectors, min_size=1, max_size=4), st.sampled_from([1, 8, 9]), all_bits)
+def test_weighted_sum_is_the_float32_sum_in_order(rows, repeat_count, bits):
+    rows = [row.copy() for row in rows * repeat_count]
     payloads, weights = [encode(row, bits) for row in rows], np.random.default_rng(0).random((len(rows), 2), np.float32)
     expected = np.zeros(2 * BLOCK_SIZE, np.float32)
     for payload, row_weights in zip(payloads, weights, strict=True):
         expected += row_weights.repeat(BLOCK_SIZE) * decode(payload, bits, np.empty_like(expected))
     np.testing.assert_array_equal(compute_weighted_sum(payloads, bits, weights, np.empty_like(expected)), expected)
+    second_block = compute_weighted_sum(payloads, bits, weights[:, 1:], np.empty(BLOCK_SIZE, np.float32), 1)
+    np.testing.assert_array_equal(second_block, expected[BLOCK_SIZE:])
+    with pytest.raises(ValueError, match="do not match"):
+        compute_weighted_sum(payloads, bits, weights, np.empty_like(expected), 1)
 
 
 @seeded

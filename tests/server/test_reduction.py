@@ -19,8 +19,19 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
         fields = {"round": 1, "attempt": "a", "owner": sources[0], "sources": sources, "tokens": rows.tolist()}
         plan = ReducePlan(slice_index=index, contributor_count=len(payloads), weights=weights[rows].tobytes(), **fields)
         reductions.append(Reduction(config, slicing, plan, [payloads[row] for row in rows]))
-    site_sums = [reduction.compute_site_sum(name) for name, reduction in zip(sources, reductions, strict=True)]
-    return reductions[0].compute_aggregate(site_sums)
+    owner = reductions[0]
+    summing = [(name, each) for name, each in zip(sources, reductions, strict=True) if name in owner.summing_sources]
+    segments = []
+    for number in range(len(owner.segment_sizes)):
+        site_segments = [reduction.sum_segment(name, number) for name, reduction in summing]
+        assert list(map(len, site_segments)) == [each.split_site_sum(each.site_sum_size)[number] for _, each in summing]
+        segments.append(owner.combine_segment(number, site_segments))
+    received = np.empty(slicing.get_aggregate_size(index), np.uint8)
+    views = slicing.order_by_segment(index, received)
+    for view, piece in zip(views, np.split(np.concatenate(segments), np.cumsum(list(map(len, views)))), strict=False):
+        view[:] = piece
+    np.testing.assert_array_equal(received, np.concatenate(owner.order_for_storage(segments)))
+    return received
 
 
 @pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2)])

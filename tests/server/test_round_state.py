@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.protocol.messages import Refusal
 from pullpush.server.attempt import advance_schedule
-from pullpush.server.placement import place_slices
+from pullpush.server.placement import find_slow_sites, place_slices
 from pullpush.server.round_state import GRACE_FRACTION, RESEND_SECONDS, RoundState, estimate_deadline
 from tests.server.builders import create_config, create_header, create_receipt, create_slicing, list_live_aggregators
 
@@ -93,7 +93,7 @@ def test_lost_aggregator_voids_its_contributions_until_they_are_sent_again():
     state.set_placement(place_slices(config, SLICING, live, state.placement), DEADLINE)
     assert set(state.contributions) == set(range(5, 20))
     assert not decide(state, DEADLINE + RESEND_SECONDS).should_seal
-    deliver(state, range(5), DEADLINE + 1, indices=[1])
+    deliver(state, range(5), DEADLINE + 1, indices=[1, SLICING.buffer_index])
     assert decide(state, DEADLINE + 1).should_seal
 
 
@@ -156,6 +156,20 @@ def test_placement_moves_only_lost_slices_and_prefers_the_own_site(lost, rule):
             assert new in live
             assert new == old or old not in live
             assert config.servers[new].site == site or not has_aggregator
+
+
+@pytest.mark.parametrize(("slow_seconds", "expected_owner_sites"), [(0.35, "abcd"), (1.0, "abc")])
+def test_site_with_slow_links_owns_no_slice(slow_seconds, expected_owner_sites):
+    config, slicing = create_config(), create_slicing(slice_count=8)
+    live = list_live_aggregators(config)
+    sites = {name: config.servers[name].site for name in live}
+    arrivals = [
+        (owner, {source: slow_seconds if "d" in (sites[owner], site) else 0.2 for source, site in sites.items()})
+        for owner in live
+    ]
+    placement = place_slices(config, slicing, live, slow_sites=find_slow_sites(config, arrivals))
+    assert {sites[name] for name in placement.owners} == set(expected_owner_sites)
+    assert {sites[name] for name in placement.sites["d"]} == {"d"}
 
 
 def test_owners_are_spread_evenly_over_the_sites():

@@ -9,8 +9,10 @@ from __future__ import annotations
 
 import numpy as np
 
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, compile_kernel
+from pullpush.algorithm.kernels import BLOCK_SIZE, GROUP_SIZE, ByteGroup, Bytes, Floats, Matrix, compile_kernel
 
+SEGMENT_BLOCKS = 512
+"""The unit of pipelining. Its 512 KiB of float32 values stay in the L2 cache from one pass to the next."""
 _HALF_BLOCK = BLOCK_SIZE // 2
 _DITHER_COUNT = 4096
 _DITHER = np.random.RandomState(0).uniform(-0.499, 0.499, _DITHER_COUNT + BLOCK_SIZE).astype(np.float32)
@@ -20,6 +22,12 @@ _NO_DITHER = np.zeros_like(_DITHER)
 def get_encoded_size(value_count: int, bits: int) -> int:
     """Returns the payload length in bytes."""
     return value_count * bits // 8 + (0 if bits == 32 else 4 * (value_count // BLOCK_SIZE))
+
+
+def list_segments(value_count: int) -> list[slice]:
+    """Returns the block range of each segment of a vector."""
+    count = value_count // BLOCK_SIZE
+    return [slice(first, min(first + SEGMENT_BLOCKS, count)) for first in range(0, count, SEGMENT_BLOCKS)]
 
 
 def split_payload(payload: Bytes, value_count: int, bits: int) -> tuple[Floats, Bytes]:
@@ -58,14 +66,19 @@ def _decode(floats: Floats, codes: Bytes, bits: int, first_block: int, output: F
 
 
 @compile_kernel()
-def _accumulate(floats: Floats, codes: Bytes, bits: int, weights: Floats, first_block: int, total: Floats) -> None:
+def _accumulate(
+    payloads: ByteGroup, float_bytes: int, bits: int, weights: Matrix, first_block: int, total: Floats
+) -> None:
+    """Adds one payload for each row of `weights`."""
     values = np.empty(BLOCK_SIZE, np.float32)
-    for block in range(len(total) // BLOCK_SIZE):
-        decode_block(floats, codes, bits, first_block + block, values)
-        weight = weights[block]
-        target = total[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        for j in range(BLOCK_SIZE):
-            target[j] += weight * values[j]
+    for row in range(len(weights)):
+        floats, codes = payloads[row][:float_bytes].view(np.float32), payloads[row][float_bytes:]
+        for block in range(len(total) // BLOCK_SIZE):
+            decode_block(floats, codes, bits, first_block + block, values)
+            weight = weights[row, block]
+            target = total[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
+            for j in range(BLOCK_SIZE):
+                target[j] += weight * values[j]
 
 
 @compile_kernel()
@@ -104,21 +117,18 @@ def _quantize(values: Floats, bits: int, dither: Floats, seed: int, scales: Floa
                 target[j] = levels[j]
 
 
-def _encode_into(values: Floats, bits: int, dither_seed: int | None, floats: Floats, codes: Bytes) -> None:
-    if bits == 32:
-        floats[:] = values
-        values[:] = 0
-    else:
-        _quantize(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
-
-
 def encode(values: Floats, bits: int, *, dither_seed: int | None = None, output: Bytes | None = None) -> Bytes:
     """Returns the payload, and overwrites `values` with the quantization error.
 
     Rounds to nearest, or without bias if `dither_seed` is given: for callers that keep no error feedback.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
-    _encode_into(values, bits, dither_seed, *split_payload(payload, len(values), bits))
+    floats, codes = split_payload(payload, len(values), bits)
+    if bits == 32:
+        floats[:] = values
+        values[:] = 0
+    else:
+        _quantize(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
     return payload
 
 
@@ -129,32 +139,42 @@ def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
 
 
 class Encoded:
-    """A payload whose blocks are read or written a few at a time, so that no full float32 copy is needed."""
+    """A payload whose blocks are read a few at a time, so that no full float32 copy is needed."""
 
     def __init__(self, payload: Bytes, value_count: int, bits: int) -> None:
-        self.payload, self._bits = payload, bits
+        self._bits = bits
         self._floats, self._codes = split_payload(payload, value_count, bits)
 
     def decode_blocks(self, first_block: int, output: Floats) -> None:
         """Fills `output` with the values from `first_block` on."""
         _decode(self._floats, self._codes, self._bits, first_block, output)
 
-    def add_blocks(self, first_block: int, weights: Floats, total: Floats) -> None:
-        """Adds the blocks from `first_block` on, each times its weight, to `total`."""
-        _accumulate(self._floats, self._codes, self._bits, weights, first_block, total)
-
-    def encode_blocks(self, first_block: int, values: Floats, dither_seed: int) -> None:
-        """Stores `values`, which it overwrites, as the blocks from `first_block` on."""
-        last_block = first_block + len(values) // BLOCK_SIZE
+    def get_sections(self, blocks: slice) -> tuple[Bytes, Bytes]:
+        """Returns views of the float32 section and the codes of `blocks`. Concatenated, they are a payload of those."""
         float_count, code_count = (BLOCK_SIZE, 0) if self._bits == 32 else (1, BLOCK_SIZE * self._bits // 8)
-        floats = self._floats[first_block * float_count : last_block * float_count]
-        codes = self._codes[first_block * code_count : last_block * code_count]
-        _encode_into(values, self._bits, dither_seed + 7919 * first_block, floats, codes)
+        floats = self._floats[blocks.start * float_count : blocks.stop * float_count]
+        return floats.view(np.uint8), self._codes[blocks.start * code_count : blocks.stop * code_count]
 
 
-def compute_weighted_sum(payloads: list[Bytes], bits: int, block_weights: Floats, output: Floats) -> Floats:
-    """Writes the sum of `block_weights[i, block] * payloads[i]` to `output`, in the order of `payloads`."""
+def compute_weighted_sum(
+    payloads: list[Bytes], bits: int, block_weights: Floats, output: Floats, first_block: int = 0
+) -> Floats:
+    """Fills `output` with the sum of `block_weights[i, b]` times block `first_block + b` of `payloads[i]`, in order.
+
+    The payloads have one length.
+    """
     output[:] = 0
-    for payload, weights in zip(payloads, block_weights, strict=True):
-        Encoded(payload, len(output), bits).add_blocks(0, np.ascontiguousarray(weights), output)
+    for first in range(0, len(payloads), GROUP_SIZE):
+        group = payloads[first : first + GROUP_SIZE]
+        weights = np.ascontiguousarray(block_weights[first : first + GROUP_SIZE])
+        value_count = len(payloads[0]) // get_encoded_size(BLOCK_SIZE, bits) * BLOCK_SIZE
+        if (
+            {len(payload) for payload in group} != {get_encoded_size(value_count, bits)}
+            or first_block * BLOCK_SIZE + len(output) > value_count
+            or weights.shape != (len(group), len(output) // BLOCK_SIZE)
+        ):
+            raise ValueError("the lengths of payloads, block_weights and output do not match")
+        float_bytes = split_payload(group[0], value_count, bits)[0].nbytes
+        padding = group[:1] * (GROUP_SIZE - len(group))
+        _accumulate((*group, *padding), float_bytes, bits, weights, first_block, output)
     return output

@@ -13,6 +13,10 @@ Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
 Bytes = NDArray[np.uint8]
 Indices = NDArray[np.int64]
+Matrix = NDArray[np.float32]
+ByteGroup = tuple[Bytes, ...]
+GROUP_SIZE = 16
+"""The length of a ByteGroup. A kernel that takes a group needs the GIL once for all of its arrays."""
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -20,15 +24,17 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
     """Compiles a function at import, for the types in its (postponed) annotations. The kernel releases the GIL.
 
-    Arrays are one-dimensional, contiguous and writable; `float` means float32. Operations are plain IEEE, with no
-    fused multiply-add. `reassociate` lets sums vectorize, so their last bits depend on the CPU: never use it on the
-    path that replays committed rounds.
+    Arrays are contiguous, writable and, but for a Matrix, one-dimensional; `float` means float32. Operations are plain
+    IEEE, with no fused multiply-add. `reassociate` lets sums vectorize, so their last bits depend on the CPU: never use
+    it on the path that replays committed rounds.
     """
     import numba  # Imported here, so that a reader of records gets this module's types without it.
 
     argument_types = {
         "Floats": numba.float32[::1],
         "Bytes": numba.uint8[::1],
+        "ByteGroup": numba.types.UniTuple(numba.uint8[::1], GROUP_SIZE),
+        "Matrix": numba.float32[:, ::1],
         "Indices": numba.int64[::1],
         "Doubles": numba.float64[::1],
         "float": numba.float32,

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.protocol.records import Commit, Manifest, Record
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from pullpush.algorithm.codec import decode, get_encoded_size
+from pullpush.algorithm.codec import SEGMENT_BLOCKS, Encoded, get_encoded_size, list_segments
 from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.outer import apply_outer_step
@@ -55,6 +55,13 @@ class Slicing:
         """Returns the size of a slice of a round's aggregate in bytes."""
         return self.get_payload_size(index, self.manifest.download_bits)
 
+    def order_by_segment(self, index: int, aggregate: Bytes) -> list[Bytes]:
+        """Returns views that cover a slice of an aggregate, in the order in which a candidate is sent."""
+        if index == self.buffer_index:
+            return [aggregate]
+        encoded = Encoded(aggregate, self.get_value_count(index), self.manifest.download_bits)
+        return [view for blocks in list_segments(self.get_value_count(index)) for view in encoded.get_sections(blocks)]
+
     def get_tensor_range(self, index: int) -> slice:
         """Returns the parameter tensors that a slice overlaps."""
         tensors = self.layout.block_tensors[self.block_ranges[index]]
@@ -87,7 +94,6 @@ class ModelState:
         self.views = layout.get_views(self.parameters, self.buffers, self.constants)
         declared = {spec.name: DTYPES[spec.dtype] for spec in layout.specs}
         self._conversions = {name: dtype for name, dtype in declared.items() if self.views[name].dtype != dtype}
-        self._update = np.empty(max(map(slicing.get_value_count, range(slicing.buffer_index))), np.float32)
 
     def load_tensors(self, tensors: Mapping[str, Array]) -> None:
         """Sets the state to that of round 0 of a run that starts from `tensors`."""
@@ -117,18 +123,24 @@ class ModelState:
     ) -> None:
         """Makes the outer step on one slice, from `parent` or in place.
 
-        `observe` gets the decoded aggregate, the parent's values and their block range.
+        For each segment, `observe` gets the decoded aggregate, the parent's values and their block range.
         """
         if index == self.slicing.buffer_index:
             self.buffers[:] = payload
             return
-        parent, blocks = parent or self, self.slicing.block_ranges[index]
-        values = get_value_range(blocks)
-        update = decode(payload, self.slicing.manifest.download_bits, self._update[: values.stop - values.start])
-        if observe:
-            observe(update, parent.parameters[values], blocks)
-        inputs = parent.parameters[values], parent.velocity[values]
-        apply_outer_step(update, rate, momentum, *inputs, self.parameters[values], self.velocity[values])
+        parent, first_block = parent or self, self.slicing.block_ranges[index].start
+        value_count = self.slicing.get_value_count(index)
+        encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
+        decoded = np.empty(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE), np.float32)
+        for segment in list_segments(value_count):
+            blocks = slice(first_block + segment.start, first_block + segment.stop)
+            values = get_value_range(blocks)
+            update = decoded[: values.stop - values.start]
+            encoded.decode_blocks(segment.start, update)
+            if observe:
+                observe(update, parent.parameters[values], blocks)
+            inputs = parent.parameters[values], parent.velocity[values]
+            apply_outer_step(update, rate, momentum, *inputs, self.parameters[values], self.velocity[values])
 
     def apply_aggregate(
         self, payloads: Sequence[Bytes], rate: float, momentum: float, parent: "ModelState | None" = None

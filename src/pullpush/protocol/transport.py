@@ -6,7 +6,8 @@ import logging
 import os
 import socket
 import weakref
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import aiohttp
@@ -16,7 +17,7 @@ from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
-from pullpush.errors import ConfigError, PullPushError, RefusedError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.credentials import Identity, create_tls_context
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.records import get_fixed_settings
@@ -63,22 +64,49 @@ def _create_socket(address: tuple[Any, ...]) -> socket.socket:
     return connection
 
 
-async def iterate_chunks(payload: Bytes, size: int = CHUNK_SIZE) -> AsyncIterator[memoryview]:
-    """Yields a payload in pieces, so that TLS never buffers a whole encrypted copy."""
-    for first in range(0, len(payload), size):
-        yield payload[first : first + size].data
+@dataclass(frozen=True)
+class Stream:
+    """A body whose length is known before all of its pieces exist."""
+
+    size: int
+    pieces: AsyncIterable[Bytes]
+
+    def __len__(self) -> int:
+        return self.size
 
 
-async def read_into(stream: aiohttp.StreamReader, output: Bytes) -> Bytes:
-    """Fills `output` from a body whose declared length is that of `output`."""
-    view, offset = output.data, 0
-    # Not iter_chunks: on an empty body it never ends.
-    while offset < len(output) and (chunk := (await stream.readchunk())[0]):
-        view[offset : offset + len(chunk)] = chunk
-        offset += len(chunk)
-    if offset != len(output):
-        raise RefusedError("truncated", f"the body ended after {offset} of {len(output)} bytes")
-    return output
+async def iterate_chunks(body: Bytes | Stream, size: int = CHUNK_SIZE) -> AsyncIterator[memoryview]:
+    """Yields a body in chunks of at most `size` bytes, so that TLS never buffers a whole encrypted copy."""
+    if isinstance(body, Stream):
+        async for piece in body.pieces:
+            async for chunk in iterate_chunks(piece, size):
+                yield chunk
+    elif len(body):
+        size = -(-len(body) // -(-len(body) // size))  # Equal chunks, so that the last is not a tiny packet.
+        for first in range(0, len(body), size):
+            yield body[first : first + size].data
+
+
+async def read_pieces(stream: aiohttp.StreamReader, outputs: Iterable[Bytes]) -> AsyncIterator[Bytes]:
+    """Fills and yields each of `outputs`, from a body whose declared length is their total."""
+    chunk = memoryview(b"")
+    for output in outputs:
+        remaining = output.data
+        while remaining:
+            # Not iter_chunks: on an empty body it never ends.
+            if not (chunk := chunk or memoryview((await stream.readchunk())[0])):
+                raise RefusedError("truncated", "the body ended before its declared length")
+            count = min(len(chunk), len(remaining))
+            remaining[:count] = chunk[:count]
+            chunk, remaining = chunk[count:], remaining[count:]
+        yield output
+
+
+async def read_into(stream: aiohttp.StreamReader, *outputs: Bytes) -> Bytes:
+    """Fills `outputs` from a body whose declared length is their total, and returns the first."""
+    async for _ in read_pieces(stream, outputs):
+        pass
+    return outputs[0]
 
 
 @contextlib.contextmanager
@@ -149,13 +177,17 @@ class Transport:
         self,
         server: str,
         path: str,
-        body: Bytes | bytes = b"",
+        body: Bytes | bytes | Stream = b"",
         *,
         headers: Mapping[str, str] | None = None,
         idle_seconds: float | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Posts `body` and yields the response. `idle_seconds` bounds each wait for data from the server."""
-        data = body if isinstance(body, bytes) else body.data if len(body) <= CHUNK_SIZE else iterate_chunks(body)
+        data: bytes | memoryview | AsyncIterator[memoryview]
+        if len(body) <= CHUNK_SIZE and not isinstance(body, Stream):
+            data = body if isinstance(body, bytes) else body.data
+        else:
+            data = iterate_chunks(np.frombuffer(body, np.uint8) if isinstance(body, bytes) else body)
         timeout = aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_seconds)
         headers = {"Content-Length": str(len(body)), **(headers or {})}
         with _translate_errors(server):
@@ -175,19 +207,18 @@ class Transport:
             return msgspec.msgpack.decode(await response.read(), type=reply_type)
 
     async def fetch(
-        self,
-        server: str,
-        path: str,
-        body: Bytes | bytes = b"",
-        *,
-        output: Bytes | None = None,
-        idle_seconds: float | None = None,
+        self, server: str, path: str, body: Bytes | bytes = b"", *, idle_seconds: float | None = None
     ) -> Bytes:
-        """Returns a binary reply, in `output` if that has the reply's size."""
+        """Returns a binary reply."""
         async with self.request(server, path, body, idle_seconds=idle_seconds) as response:
-            if output is None or len(output) != response.content_length:
-                output = np.empty(response.content_length or 0, np.uint8)
-            return await read_into(response.content, output)
+            return await read_into(response.content, np.empty(response.content_length or 0, np.uint8))
+
+    async def fetch_into(self, server: str, path: str, outputs: list[Bytes], idle_seconds: float | None = None) -> None:
+        """Fills `outputs` in order from a binary reply of their total length."""
+        async with self.request(server, path, idle_seconds=idle_seconds) as response:
+            if response.content_length != (size := sum(map(len, outputs))):
+                raise IntegrityError(f"{path} from {server} has {response.content_length} bytes, expected {size}")
+            await read_into(response.content, *outputs)
 
     @contextlib.asynccontextmanager
     async def subscribe(self, server: str, path: str) -> AsyncIterator[aiohttp.ClientWebSocketResponse]:

@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 import msgspec
 from aiohttp import WSMsgType, web
 
-from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol.concurrency import Signal, race, start_task
@@ -25,10 +24,11 @@ from pullpush.protocol.messages import (
 )
 from pullpush.protocol.model_state import Slicing
 from pullpush.protocol.sources import ReplicaSource, get_blob_path
-from pullpush.protocol.transport import CONTRIBUTION_HEADER
+from pullpush.protocol.transport import CONTRIBUTION_HEADER, Stream, read_pieces
 from pullpush.server.blob_cache import BlobCache
 from pullpush.server.reduction import Reduction
 from pullpush.server.service import Call, Service
+from pullpush.server.slice_job import SliceJob
 from pullpush.server.uploads import Uploads
 
 HEARTBEAT_SECONDS = 0.4
@@ -51,23 +51,6 @@ class _LeaderLink:
     changed: Signal = field(default_factory=Signal)
 
 
-@dataclass
-class _Job:
-    """One slice of one attempt."""
-
-    plan: ReducePlan
-    site_sums: dict[str, Bytes] = field(default_factory=dict)
-    server_count: int = 0
-    """Aggregators and replicas that fetch the aggregate from here."""
-    task: asyncio.Task[Bytes] = field(init=False)
-
-    async def wait_for_aggregate(self) -> Bytes:
-        await asyncio.wait([self.task])
-        if self.task.cancelled():
-            raise UnavailableError(f"attempt {self.plan.attempt} was abandoned")
-        return self.task.result()
-
-
 class Aggregator(Service):
     """Keeps nothing on disk: after a restart, workers send their slices again."""
 
@@ -78,7 +61,7 @@ class Aggregator(Service):
         self._uploads: Uploads | None = None
         self._announcement: Announcement | None = None
         self._links: set[_LeaderLink] = set()
-        self._jobs: dict[tuple[int, str, int], _Job] = {}
+        self._jobs: dict[tuple[int, str, int], SliceJob] = {}
         self._changed = Signal()
         self._replicas = ReplicaSource(self.transport, self.spec.site)
         self._cache = BlobCache()
@@ -134,7 +117,7 @@ class Aggregator(Service):
         if round_number > self._uploads.round:
             committed = round_number - 1, order.announcement.head.attempt
             for key in [key for key in self._jobs if key[:2] != committed]:
-                self._jobs.pop(key).task.cancel()
+                self._jobs.pop(key).cancel()
             self._uploads.open_round(round_number)
         if round_number == self._uploads.round:
             self._announcement = order.announcement
@@ -197,7 +180,7 @@ class Aggregator(Service):
             raise RefusedError("misrouted", f"slice {index} of this site is placed on another aggregator")
         return uploads
 
-    async def _handle_reduce(self, call: Call) -> bool:
+    async def _handle_reduce(self, call: Call) -> dict[str, float]:
         plan = await call.read_message(ReducePlan)
         await self._changed.wait_until(
             lambda: self._uploads and self._uploads.round >= plan.round, ORDER_TIMEOUT_SECONDS
@@ -207,24 +190,14 @@ class Aggregator(Service):
         payloads = self._uploads.get_payloads(plan.round, plan.tokens)
         # One earlier attempt stays, so that a deposed leader's plan cannot cancel its successor's.
         for key in [key for key in self._jobs if (key[0], key[2]) == (plan.round, plan.slice_index)][:-1]:
-            self._jobs.pop(key).task.cancel()
-        job = self._jobs[plan.round, plan.attempt, plan.slice_index] = _Job(plan)
-        job.task = start_task(self._reduce(job, Reduction(self.config, self._uploads.slicing, plan, payloads)))
+            self._jobs.pop(key).cancel()
+        reduction = Reduction(self.config, self._uploads.slicing, plan, payloads)
+        job = self._jobs[plan.round, plan.attempt, plan.slice_index] = SliceJob(self.name, self.transport, reduction)
         self._changed.notify()
         await job.wait_for_aggregate()
-        return True
+        return job.arrival_seconds
 
-    async def _reduce(self, job: _Job, reduction: Reduction) -> Bytes:
-        plan = job.plan
-        site_sum = await asyncio.to_thread(reduction.compute_site_sum, self.name)
-        if self.name != plan.owner:
-            path = get_blob_path("exchange", plan.round, plan.attempt, plan.slice_index)
-            return await self.transport.fetch(plan.owner, path, site_sum)
-        job.site_sums[self.name] = site_sum
-        await self._changed.wait_until(lambda: job.site_sums.keys() >= set(plan.sources))
-        return await asyncio.to_thread(reduction.compute_aggregate, [job.site_sums.pop(name) for name in plan.sources])
-
-    async def _find_job(self, call: Call) -> _Job:
+    async def _find_job(self, call: Call) -> SliceJob:
         key = call.parse_blob()
 
         def is_decided() -> bool:
@@ -235,32 +208,35 @@ class Aggregator(Service):
             raise RefusedError("not-found", f"{self.name} has no part in this attempt")
         return self._jobs[key]
 
-    async def _handle_exchange(self, call: Call) -> Bytes:
-        """Takes another aggregator's site sum, if it has one, and answers with the aggregate."""
-        site_sum = await call.read_body()
+    async def _handle_exchange(self, call: Call) -> web.StreamResponse:
+        """Takes another aggregator's site sum, if it has one, and meanwhile answers with the aggregate."""
         job = await self._find_job(call)
-        job.site_sums[call.peer.name] = site_sum
         job.server_count += 1
-        self._changed.notify()
-        return await job.wait_for_aggregate()
+        segments = read_pieces(call.request.content, job.allocate_site_sum(call.request.content_length or 0))
+        receiving = start_task(job.add_site_sum(call.peer.name, segments))
+        try:
+            return await call.send_payload(await job.open_aggregate())
+        finally:
+            receiving.cancel()
 
-    async def _handle_candidate(self, call: Call) -> Bytes:
+    async def _handle_candidate(self, call: Call) -> Stream:
         """Serves the aggregate of an attempt that may never commit."""
         if call.peer.role == "worker":
             self._authorize_worker(call)
         job = await self._find_job(call)
         job.server_count += call.peer.role == "replica"
-        aggregate = await job.wait_for_aggregate()
-        if call.peer.role == "worker":
+        needs_head_start = call.peer.role == "worker" and not job.is_complete
+        aggregate = await job.open_aggregate()
+        if needs_head_start:
             # Other sites and the replicas have work to do with it, which then overlaps the workers' downloads.
             await asyncio.sleep(job.server_count * len(aggregate) / HEAD_START_BYTES_PER_SECOND)
         return aggregate
 
-    async def _handle_committed_blob(self, call: Call) -> Bytes | web.StreamResponse:
+    async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:
         worker, key = self._authorize_worker(call), call.parse_blob()
         job = self._jobs.get(key) if call.route == "aggregate" else None
-        if job and job.task.done() and not job.task.cancelled() and not job.task.exception():
-            return job.task.result()
+        if job and job.is_complete:
+            return job.open_stored_aggregate()
         # A slot is held until the blob is sent, so a worker that reads slowly or disconnects pins little memory.
         async with self._read_slots[worker]:
             path = get_blob_path(call.route, *key)

@@ -4,6 +4,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import Mapping
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -16,7 +17,7 @@ from pullpush.protocol.files import compute_hash
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.model_state import Slicing
 from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
-from pullpush.server.reduction import get_buffer_stride
+from pullpush.server.reduction import get_site_sum_size
 from pullpush.server.round_state import Contribution, estimate_deadline
 
 EXPORT_RESERVE_SECONDS = 5.0
@@ -71,12 +72,14 @@ class Attempt:
         has_weight = self.weighing.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.weighing.weights[has_weight]
+        self._history_bytes = self.weighing.history.tobytes()
         self._coefficients = get_outer_coefficients(
             config.algorithm, parent.commit.schedule_round + 1, config.run.rounds
         )
 
-    def plan_reduction(self) -> list[tuple[str, ReducePlan]]:
-        """Returns the order for every aggregator that sums, owns or serves a slice."""
+    @cached_property
+    def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
+        """The order for every aggregator that sums, owns or serves a slice."""
         orders = []
         for index in self._slicing.indices:
             owner = self.placement.owners[index]
@@ -108,7 +111,7 @@ class Attempt:
             aggregators=self.placement.sites.get(self._config.servers[replica].site, self.placement.owners),
             outer_rate=rate,
             outer_momentum=momentum,
-            filter_history=self.weighing.history.tobytes(),
+            filter_history=self._history_bytes,
         )
 
     def create_record(
@@ -161,14 +164,10 @@ class Attempt:
         def add(source_site: str, target_site: str, size: int) -> None:
             totals[source_site] += size * (source_site != target_site)
 
-        for name, plan in self.plan_reduction():
+        for name, plan in self.reduce_orders:
             index = plan.slice_index
             add(sites[plan.owner], sites[name], slicing.get_aggregate_size(index))
-            if plan.tokens and name != plan.owner:
-                size = slicing.get_payload_size(index, config.algorithm.site_sum_bits)
-                if index == slicing.buffer_index:
-                    size *= round(len(plan.tokens) / get_buffer_stride(plan.contributor_count))
-                add(sites[name], sites[plan.owner], size)
+            add(sites[name], sites[plan.owner], get_site_sum_size(config, slicing, plan))
         replica_sites = [replica.site for replica in config.get_servers("replica")]
         worker_counts = Counter(config.worker_sites[worker] for worker in self.sealed)
         for site, names in self.placement.sites.items():

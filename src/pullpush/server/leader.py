@@ -26,7 +26,7 @@ from pullpush.server.aggregator_links import AggregatorLinks
 from pullpush.server.attempt import Attempt
 from pullpush.server.commit_log import CommitLog
 from pullpush.server.fleet import Fleet
-from pullpush.server.placement import place_slices
+from pullpush.server.placement import find_slow_sites, place_slices
 from pullpush.server.recovery import RunState, commit_record
 from pullpush.server.replica_group import ReplicaGroup
 from pullpush.server.round_state import DEADLINE_FACTOR, RESEND_SECONDS, RoundState
@@ -72,6 +72,7 @@ class Leader:
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
         self._pinned_until = 0.0
+        self._slow_sites: set[str] = set()
         self._is_finished = self._is_placed = False
         self._open_round()
 
@@ -165,7 +166,7 @@ class Leader:
             # The leader's site is the only one that is known to reach every live aggregator.
             owner_site = self._service.spec.site if time.monotonic() < self._pinned_until else None
             placement = place_slices(
-                self._config, self.run.slicing, self._links.live, self._round.placement, owner_site
+                self._config, self.run.slicing, self._links.live, self._round.placement, owner_site, self._slow_sites
             )
         else:
             placement = Placement(incarnations=dict(self._links.live))
@@ -277,12 +278,15 @@ class Leader:
 
     async def _try_storing(self, attempt: Attempt) -> PrepareReply | None:
         """Returns the majority's reply, or None if the attempt had to be abandoned."""
-        orders, started_at = attempt.plan_reduction(), time.monotonic()
+        orders, started_at = attempt.reduce_orders, time.monotonic()
         incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
+        arrivals: list[tuple[str, dict[str, float]]] = []
 
         async def reduce(name: str, plan: ReducePlan) -> None:
             try:
-                await self._service.transport.call(name, "/reduce", plan, bool, idle_seconds=REDUCE_TIMEOUT_SECONDS)
+                call = self._service.transport.call
+                reply = await call(name, "/reduce", plan, dict[str, float], idle_seconds=REDUCE_TIMEOUT_SECONDS)
+                arrivals.append((name, reply))
             except TRANSIENT_ERRORS:
                 self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
                 raise
@@ -298,6 +302,7 @@ class Leader:
                 raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s") from None
             finally:  # The majority's reply can overtake the last aggregator's.
                 self._exchange_seconds.append(time.monotonic() - started_at)
+                self._slow_sites = find_slow_sites(self._config, arrivals)
             return await asyncio.Future()
 
         async def watch_links() -> PrepareReply:
@@ -305,7 +310,7 @@ class Leader:
             raise UnavailableError("an aggregator was lost")
 
         self._attempt_id, self._reason = attempt.id, f"summing and storing {len(attempt.contributors)} contributions"
-        asyncio.get_running_loop().call_later(0.002, self._on_announcement)  # The orders go out ahead of it.
+        start_task(self._announce_attempt())
         try:
             storing = self._replicas.call_majority("/prepare", attempt.plan_preparation, PrepareReply)
             return await race(watch_aggregators(), storing, watch_links())
@@ -319,6 +324,12 @@ class Leader:
             self._update_placement()
             await asyncio.sleep(RETRY_SECONDS)
             return None
+
+    async def _announce_attempt(self) -> None:
+        """Lets the orders go out first. They need several turns of the event loop, which the broadcast would block."""
+        for _ in range(5):
+            await asyncio.sleep(0.001)
+        self._on_announcement()
 
     async def _store_timings(self, timings: RoundTimings, site_bytes: dict[str, int]) -> None:
         sync, discarded = await self._fleet.measure_sync(timings.round)

@@ -1,8 +1,9 @@
 """Pure decisions on how many slices a model has and which aggregator handles each."""
 
 import math
-from collections import Counter
-from collections.abc import Mapping
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Set
 
 from pullpush.config import Config
 from pullpush.protocol.layout import Layout
@@ -11,6 +12,8 @@ from pullpush.protocol.model_state import Slicing
 
 MIN_SLICE_VALUES = 2**17
 MAX_SLICE_VALUES = 2**23
+SLOW_SITE_FACTOR = 1.5
+SLOW_SITE_SLACK_SECONDS = 0.1
 
 
 def choose_slice_count(config: Config, layout: Layout) -> int:
@@ -21,17 +24,34 @@ def choose_slice_count(config: Config, layout: Layout) -> int:
     return min(count, math.ceil(layout.value_count / MIN_SLICE_VALUES))
 
 
+def find_slow_sites(config: Config, arrivals: Iterable[tuple[str, Mapping[str, float]]]) -> set[str]:
+    """Returns the sites whose sums took much longer to reach other sites than the median site's.
+
+    An arrival is an owner, with the seconds after which it had each source's site sum.
+    """
+    durations = defaultdict[str, list[float]](list)
+    for owner, source_seconds in arrivals:
+        for source, seconds in source_seconds.items():
+            if {owner, source} <= config.servers.keys() and config.servers[source].site != config.servers[owner].site:
+                durations[config.servers[source].site].append(seconds)
+    # The lower median, because every site's sums are late at the owners in a slow site.
+    typical = {site: statistics.median_low(values) for site, values in durations.items()}
+    limit = SLOW_SITE_FACTOR * statistics.median(typical.values() or [0]) + SLOW_SITE_SLACK_SECONDS
+    return {site for site, seconds in typical.items() if seconds > limit}
+
+
 def place_slices(
     config: Config,
     slicing: Slicing,
     live: Mapping[str, str],
     previous: Placement | None = None,
     owner_site: str | None = None,
+    slow_sites: Set[str] = frozenset(),
 ) -> Placement:
     """Assigns slices to the `live` aggregators (name to incarnation), moving only what `previous` lost.
 
     A site with no live aggregator borrows other sites'. Owners rotate over the sites, which spreads the traffic
-    between sites, unless `owner_site` is given.
+    between sites, unless `owner_site` is given. `slow_sites` own nothing, which takes a third off what they send.
     """
     aggregators = [server for server in config.get_servers("aggregator") if server.name in live]
     if not aggregators:
@@ -46,11 +66,14 @@ def place_slices(
             if kept and kept[index] in live:
                 sites[site].append(kept[index])
             else:
-                sites[site].append(min(names, key=loads.__getitem__))
+                # A site's first host also has the replica, so the buffers go to its last.
+                ordered = reversed(names) if index == slicing.buffer_index else names
+                sites[site].append(min(ordered, key=loads.__getitem__))
                 loads[sites[site][-1]] += 1
     owner_sites = list(dict.fromkeys(server.site for server in aggregators))
     if owner_site in owner_sites:
         owner_sites = [owner_site]
+    owner_sites = [site for site in owner_sites if site not in slow_sites] or owner_sites
     is_gathered = config.algorithm.is_coordinate_wise
     owners = []
     for index in slicing.indices:

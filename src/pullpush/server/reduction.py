@@ -1,12 +1,17 @@
 """An aggregator's arithmetic for one slice of one attempt. Results depend only on the plan and the payloads."""
 
-import os
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from pullpush.algorithm.codec import Encoded, get_encoded_size
+from pullpush.algorithm.codec import (
+    SEGMENT_BLOCKS,
+    Encoded,
+    compute_weighted_sum,
+    encode,
+    get_encoded_size,
+    list_segments,
+)
 from pullpush.algorithm.coordinate_wise import aggregate_buffer, compute_trimmed_mean, select_order_statistics
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.config import Config
@@ -16,93 +21,118 @@ from pullpush.protocol.model_state import Slicing
 
 MAX_BUFFER_ROWS = 64
 """Buffers get an exact median up to this many workers. Beyond it, the sites send about this many order statistics."""
-_SUM_CHUNK_BLOCKS = 512  # 512 KiB of the total stays in the L2 cache while the payloads stream past.
-_RANK_CHUNK_BLOCKS = 32
-
-_executor = ThreadPoolExecutor(min(os.cpu_count() or 1, 4))
+_RANK_BLOCKS = 32
+_BUFFER_CHUNK_BYTES = 2**15
 
 
-def get_buffer_stride(contributor_count: int) -> int:
+def get_site_sum_size(config: Config, slicing: Slicing, plan: ReducePlan) -> int:
+    """Returns the bytes that `plan`'s receiver gives the owner: none if it holds nothing, or if the rule gathers."""
+    if plan.slice_index == slicing.buffer_index:
+        stride = _get_buffer_stride(plan)
+        return len(range((stride - 1) // 2, len(plan.tokens), stride)) * slicing.layout.buffer_size
+    is_summed = bool(plan.tokens) and not config.algorithm.is_coordinate_wise
+    return is_summed * slicing.get_payload_size(plan.slice_index, config.algorithm.site_sum_bits)
+
+
+def _get_buffer_stride(plan: ReducePlan) -> int:
     """Returns how many workers each order statistic of a site's buffers stands for."""
-    return -(-contributor_count // MAX_BUFFER_ROWS)
+    return -(-plan.contributor_count // MAX_BUFFER_ROWS)
 
 
 class Reduction:
-    """Each source reduces the contributions that it holds to a site sum; the owner combines the site sums."""
+    """Each source reduces the contributions that it holds to a site sum; the owner combines the site sums.
+
+    Both steps work on independent segments, in any thread. The buffers are one segment.
+    """
 
     def __init__(self, config: Config, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]) -> None:
         self._config, self._settings = config, config.algorithm
-        self._slicing, self._plan, self._payloads = slicing, plan, payloads
-        self._index = plan.slice_index
+        self._slicing, self.plan, self._payloads = slicing, plan, payloads
+        self.is_buffer = plan.slice_index == slicing.buffer_index
+        self.site_sum_size = get_site_sum_size(config, slicing, plan)
+        self.summing_sources = plan.sources if self.is_buffer or not self._settings.is_coordinate_wise else []
+        """The sources whose site sums the owner needs, in summation order."""
+        if self.is_buffer:
+            self.segment_sizes = [slicing.layout.buffer_size]
+            return
+        self._segments = list_segments(slicing.get_value_count(plan.slice_index))
+        self.segment_sizes = self._list_sizes(self._settings.download_bits)
+        """The bytes in each segment of the aggregate."""
 
-    def compute_site_sum(self, name: str) -> Bytes:
-        """Returns what aggregator `name` gives the owner: nothing if it holds nothing, or if the rule gathers."""
-        if self._payloads and self._index == self._slicing.buffer_index:
-            stride = get_buffer_stride(self._plan.contributor_count)
-            return self._reduce_buffers(np.stack(self._payloads), lambda rows: select_order_statistics(rows, stride))
-        if not self._payloads or self._settings.is_coordinate_wise:
-            return np.empty(0, np.uint8)
-        tensors = self._slicing.layout.block_tensors[self._slicing.block_ranges[self._index]]
-        tensors = tensors - tensors[0]
-        weights = np.frombuffer(self._plan.weights, np.float32).reshape(len(self._payloads), tensors[-1] + 1)
-        add = self._create_adder(self._payloads, self._settings.upload_bits, weights, tensors)
-        return self._encode(add, _SUM_CHUNK_BLOCKS, self._settings.site_sum_bits, 1 + self._plan.sources.index(name))
+    def split_site_sum(self, size: int) -> list[int]:
+        """Returns the bytes in each segment of a site sum of `size` bytes."""
+        if self.is_buffer:
+            return [size]
+        return self._list_sizes(self._settings.site_sum_bits) if size else []
 
-    def compute_aggregate(self, site_sums: list[Bytes]) -> Bytes:
-        """Returns the slice of the aggregate, given every source's site sum in plan order."""
-        settings = self._settings
-        if self._index == self._slicing.buffer_index:
-            summaries = np.concatenate(site_sums).reshape(-1, self._slicing.layout.buffer_size)
-            return self._reduce_buffers(summaries, lambda rows: aggregate_buffer(rows)[None])
-        if settings.is_coordinate_wise:
-            return self._encode(self._create_ranker(), _RANK_CHUNK_BLOCKS, settings.download_bits, 0)
-        columns = np.zeros(self._slicing.get_value_count(self._index) // BLOCK_SIZE, int)
-        add = self._create_adder(site_sums, settings.site_sum_bits, np.ones((len(site_sums), 1), np.float32), columns)
-        return self._encode(add, _SUM_CHUNK_BLOCKS, settings.download_bits, 0)
+    def sum_segment(self, name: str, number: int) -> Bytes:
+        """Returns one segment of the site sum of aggregator `name`."""
+        if self.is_buffer:
+            stride = _get_buffer_stride(self.plan)
+            return self._reduce_buffers(self._payloads, lambda rows: select_order_statistics(rows, stride))
+        blocks = self._segments[number]
+        tensors = self._slicing.layout.block_tensors[self._slicing.block_ranges[self.plan.slice_index]]
+        tensor_weights = np.frombuffer(self.plan.weights, np.float32).reshape(len(self._payloads), -1)
+        weights, total = tensor_weights.take(tensors[blocks] - tensors[0], axis=1), _allocate_values(blocks)
+        compute_weighted_sum(self._payloads, self._settings.upload_bits, weights, total, blocks.start)
+        return self._encode(total, blocks, self._settings.site_sum_bits, 1 + self.plan.sources.index(name))
 
-    def _open(self, payloads: list[Bytes], bits: int) -> list[Encoded]:
-        return [Encoded(payload, self._slicing.get_value_count(self._index), bits) for payload in payloads]
+    def combine_segment(self, number: int, site_segments: list[Bytes]) -> Bytes:
+        """Returns one segment of the aggregate, given that segment of each of `summing_sources`."""
+        if self.is_buffer:
+            rows = [row for segment in site_segments for row in segment.reshape(-1, self._slicing.layout.buffer_size)]
+            return self._reduce_buffers(rows, lambda rows: aggregate_buffer(rows)[None])
+        blocks = self._segments[number]
+        total = _allocate_values(blocks)
+        if self._settings.is_coordinate_wise:
+            self._rank_values(blocks, total)
+        else:
+            weights = np.ones((len(site_segments), blocks.stop - blocks.start), np.float32)
+            compute_weighted_sum(site_segments, self._settings.site_sum_bits, weights, total)
+        return self._encode(total, blocks, self._settings.download_bits, 0)
 
-    def _create_adder(
-        self, payloads: list[Bytes], bits: int, weights: Floats, block_columns: Array
-    ) -> Callable[[slice], Floats]:
-        """Block b of payload i has the weight `weights[i, block_columns[b]]`."""
-        sources = self._open(payloads, bits)
+    def order_for_storage(self, segments: list[Bytes]) -> list[Bytes]:
+        """Returns views of the aggregate's segments that, concatenated, are one payload: all scales, then all codes."""
+        if self.is_buffer:
+            return segments
+        sections = [
+            Encoded(segment, _count_values(blocks), self._settings.download_bits).get_sections(slice(0, SEGMENT_BLOCKS))
+            for segment, blocks in zip(segments, self._segments, strict=True)
+        ]
+        return [floats for floats, _ in sections] + [codes for _, codes in sections]
 
-        def add(blocks: slice) -> Floats:
-            total = np.zeros((blocks.stop - blocks.start) * BLOCK_SIZE, np.float32)
-            for source, block_weights in zip(sources, weights.take(block_columns[blocks], axis=1), strict=True):
-                source.add_blocks(blocks.start, block_weights, total)
-            return total
+    def _list_sizes(self, bits: int) -> list[int]:
+        return [get_encoded_size(_count_values(blocks), bits) for blocks in self._segments]
 
-        return add
-
-    def _create_ranker(self) -> Callable[[slice], Floats]:
-        sources = self._open(self._payloads, self._settings.upload_bits)
+    def _rank_values(self, blocks: slice, output: Floats) -> None:
+        value_count = self._slicing.get_value_count(self.plan.slice_index)
+        sources = [Encoded(payload, value_count, self._settings.upload_bits) for payload in self._payloads]
         trim_count = len(sources) if self._settings.rule == "median" else self._config.byzantine_count
-
-        def rank(blocks: slice) -> Floats:
-            rows = np.empty((len(sources), (blocks.stop - blocks.start) * BLOCK_SIZE), np.float32)
+        for first in range(0, len(output), _RANK_BLOCKS * BLOCK_SIZE):
+            target = output[first : first + _RANK_BLOCKS * BLOCK_SIZE]
+            rows = np.empty((len(sources), len(target)), np.float32)
             for source, row in zip(sources, rows, strict=True):
-                source.decode_blocks(blocks.start, row)
-            return compute_trimmed_mean(rows, trim_count)
+                source.decode_blocks(blocks.start + first // BLOCK_SIZE, row)
+            target[:] = compute_trimmed_mean(rows, trim_count)
 
-        return rank
+    def _encode(self, values: Floats, blocks: slice, bits: int, stage: int) -> Bytes:
+        seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
+        return encode(values, bits, dither_seed=seed)
 
-    def _encode(self, compute: Callable[[slice], Floats], chunk_blocks: int, bits: int, stage: int) -> Bytes:
-        """Computes and encodes the slice in independent chunks, on several threads."""
-        value_count = self._slicing.get_value_count(self._index)
-        result = Encoded(np.empty(get_encoded_size(value_count, bits), np.uint8), value_count, bits)
-        block_count, seed = value_count // BLOCK_SIZE, (self._plan.round * 1009 + self._index) * 101 + stage
-
-        def encode_chunk(first: int) -> None:
-            result.encode_blocks(first, compute(slice(first, min(first + chunk_blocks, block_count))), seed)
-
-        list(_executor.map(encode_chunk, range(0, block_count, chunk_blocks)))
-        return result.payload
-
-    def _reduce_buffers(self, rows: Bytes, reduce: Callable[[Array], Array]) -> Bytes:
-        """Applies `reduce` to the columns of each dtype, in rows of buffer bytes. Returns its rows, concatenated."""
-        runs = self._slicing.layout.buffer_runs
-        parts = [np.ascontiguousarray(reduce(rows[:, span].view(dtype))).view(np.uint8) for dtype, span in runs]
+    def _reduce_buffers(self, rows: list[Bytes], reduce: Callable[[Array], Array]) -> Bytes:
+        """Applies `reduce` to the columns of each dtype, a few at a time. Returns its rows, concatenated."""
+        parts = []
+        for dtype, span in self._slicing.layout.buffer_runs:
+            for first in range(span.start, span.stop, _BUFFER_CHUNK_BYTES):
+                columns = np.stack([row[first : min(first + _BUFFER_CHUNK_BYTES, span.stop)] for row in rows])
+                parts.append(np.ascontiguousarray(reduce(columns.view(dtype))).view(np.uint8))
         return np.concatenate(parts, axis=1).reshape(-1)
+
+
+def _count_values(blocks: slice) -> int:
+    count: int = (blocks.stop - blocks.start) * BLOCK_SIZE
+    return count
+
+
+def _allocate_values(blocks: slice) -> Floats:
+    return np.empty(_count_values(blocks), np.float32)

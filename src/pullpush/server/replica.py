@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
@@ -246,10 +247,17 @@ class Replica(Service):
     async def _handle_prepare(self, call: Call) -> PrepareReply:
         request = msgspec.msgpack.decode((await call.read_body()).data, type=PrepareRequest)
         await self._require_ready(request.parent)
-        payloads = await gather_all(
-            self.transport.fetch(name, get_blob_path("candidate", request.parent.round + 1, request.attempt, index))
-            for index, name in enumerate(request.aggregators)
-        )
+        if self._chain.head is None:
+            await self._change_chain(lambda: self._chain.advance(request.parent))
+        slicing = self._chain.slicing
+
+        async def fetch_candidate(index: int) -> Bytes:
+            payload = np.empty(slicing.get_aggregate_size(index), np.uint8)
+            path = get_blob_path("candidate", request.parent.round + 1, request.attempt, index)
+            await self.transport.fetch_into(request.aggregators[index], path, slicing.order_by_segment(index, payload))
+            return payload
+
+        payloads = await gather_all(map(fetch_candidate, slicing.indices))
 
         async def prepare() -> PrepareReply:
             await self._chain.advance(request.parent)

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import socket
+import ssl
 import time
 from abc import ABC, abstractmethod
+from asyncio.sslproto import SSLProtocol
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
@@ -26,6 +28,7 @@ from pullpush.protocol.transport import (
     MAX_MESSAGE_BYTES,
     VERSION_HEADER,
     WEBSOCKET_PING_SECONDS,
+    Stream,
     Transport,
     enable_dead_peer_detection,
     iterate_chunks,
@@ -36,11 +39,23 @@ SERVER_ROLES = ("coordinator", "aggregator", "replica")
 READER_ROLES = (*SERVER_ROLES, "operator")
 DECODING_ERRORS = (msgspec.DecodeError, UnicodeError, RecursionError)
 MAX_REQUESTS_PER_WORKER = 64
-WORKER_BUFFER_SIZE = CHUNK_SIZE // 4
-"""The TLS layer keeps each connection's buffers at their peak size, by default over 1 MB, and workers are many."""
+WORKER_CHUNK_SIZE = 68 * 1024
+"""Half a segment. The TLS layer keeps each connection's buffers at their peak size, and workers are many."""
+WORKER_BUFFER_SIZE = 32 * 1024
 
 _Message = TypeVar("_Message")
 _logger = logging.getLogger(__name__)
+
+
+class _TlsProtocol(SSLProtocol):
+    """asyncio's TLS layer, whose read size can be lowered, unlike uvloop's. See journal/aggregator-memory.md."""
+
+    max_size = 64 * 1024
+    _read_buffer = bytearray(max_size)  # Each read is consumed before the next, so connections can share it.
+
+    def __init__(self, application: asyncio.BaseProtocol, context: ssl.SSLContext) -> None:
+        super().__init__(asyncio.get_running_loop(), application, context, None, server_side=True)  # type: ignore[arg-type]
+        self._ssl_buffer, self._ssl_buffer_view = self._read_buffer, memoryview(self._read_buffer)
 
 
 @dataclass
@@ -67,12 +82,17 @@ class Call:
             raise RefusedError("malformed", "the path must be /<kind>/<round>/<attempt>/<index>")
         return round_number, attempt, index
 
-    async def send_payload(self, payload: Bytes) -> web.StreamResponse:
+    async def send_payload(self, payload: Bytes | Stream) -> web.StreamResponse:
         """Answers with a binary body, and returns once it is sent."""
         response = web.StreamResponse(headers={"Content-Length": str(len(payload))})
         await response.prepare(self.request)
-        async for chunk in iterate_chunks(payload, CHUNK_SIZE // 2 if self.peer.role == "worker" else CHUNK_SIZE):
-            await response.write(chunk)
+        try:
+            async for chunk in iterate_chunks(payload, WORKER_CHUNK_SIZE if self.peer.role == "worker" else CHUNK_SIZE):
+                await response.write(chunk)
+        except PullPushError:
+            if self.request.transport:  # The peer would take an error reply for the rest of the body.
+                self.request.transport.abort()
+            raise
         return response
 
     async def accept_websocket(self, max_message_bytes: int = MAX_MESSAGE_BYTES) -> web.WebSocketResponse:
@@ -137,10 +157,11 @@ class Service(ABC):
             handler_cancellation=True,
             access_log=None,
             keepalive_timeout=600,
-            read_bufsize=CHUNK_SIZE // 2,
+            read_bufsize=WORKER_BUFFER_SIZE,
             auto_decompress=False,
         )
-        await asyncio.get_running_loop().create_server(handler, sock=listener, ssl=context, backlog=8192)
+        loop = asyncio.get_running_loop()
+        await loop.create_server(lambda: _TlsProtocol(handler(), context), sock=listener, backlog=8192)
         _logger.info("listening on %s:%d", *address)
         await race(self.run(), self.transport.follow_config())
 
@@ -165,7 +186,7 @@ class Service(ABC):
                 raise RefusedError("busy", f"a worker may have {MAX_REQUESTS_PER_WORKER} requests in flight")
             call = Call(request, peer, route, arguments)
             reply = await handler(call)
-            if isinstance(reply, np.ndarray):
+            if isinstance(reply, np.ndarray | Stream):
                 reply = await call.send_payload(reply)
         except RefusedError as error:
             return web.Response(status=409, body=msgspec.json.encode((error.reason, error.detail)))

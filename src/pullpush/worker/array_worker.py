@@ -214,9 +214,9 @@ class ArrayWorker:
         """Advances the state from that of `commits[0]` to that of `commits[-1]`, and checks its hash."""
         observe = self._consensus.absorb_aggregate if is_included else None
         for commit in commits[1:]:
-            indices = self._slicing.indices
+            indices = self._connection.order_slices(self._slicing)
             downloads = [self._thread.submit(self._connection.download("aggregate", commit, i)) for i in indices]
-            for index, download in enumerate(downloads):
+            for index, download in zip(indices, downloads, strict=True):
                 self._state.apply_slice(
                     index, download.result(), commit.outer_rate, commit.outer_momentum, observe=observe
                 )
@@ -257,7 +257,7 @@ class ArrayWorker:
         held_at: dict[int, float] = {}
         connection.refusal, uploads = None, []
         try:
-            for index in self._slicing.indices:
+            for index in connection.order_slices(self._slicing):
                 payload = self._buffers
                 if index != self._slicing.buffer_index:
                     payload = self._consensus.encode_update(self._slicing.block_ranges[index], self._payloads[index])

@@ -5,7 +5,8 @@ import contextlib
 import itertools
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 import numpy as np
@@ -22,12 +23,26 @@ from pullpush.protocol.records import Commit
 from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, Transport
 
-MAX_TRANSFER_COUNT = 16
+MAX_TRANSFER_COUNT = 4
+"""In each direction. With fewer than all, slices finish in turn, and applying one overlaps downloading the next."""
 DOWNLOAD_IDLE_SECONDS = 30.0
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _WARNING_SECONDS = 30.0
 
 _logger = logging.getLogger(__name__)
+
+
+class _TransferSlots:
+    """Admits transfers in order of arrival, and one per aggregator, so that a single connection to each is enough."""
+
+    def __init__(self) -> None:
+        self._slots = asyncio.Semaphore(MAX_TRANSFER_COUNT)
+        self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    @contextlib.asynccontextmanager
+    async def hold(self, aggregator: str) -> AsyncIterator[None]:
+        async with self._locks[aggregator], self._slots:
+            yield
 
 
 class Connection:
@@ -50,10 +65,10 @@ class Connection:
         self._error: PullPushError | None = None
         self._last_problem = "no coordinator leads the run"
         self._changed = Signal()
-        self._upload_slots, self._download_slots = (asyncio.Semaphore(MAX_TRANSFER_COUNT) for _ in range(2))
+        self._upload_slots, self._download_slots = _TransferSlots(), _TransferSlots()
         self._slicing: Slicing | None = None
         self._buffers: list[Bytes] = []
-        self._prefetched: tuple[str, list[asyncio.Task[Bytes]]] = "", []
+        self._prefetched: tuple[str, dict[int, asyncio.Task[Bytes]]] = "", {}
         self._prefetch_round: int | None = None
         start_task(self.transport.follow_config())
         start_task(maintain_tasks(self._list_coordinators, self._subscribe))
@@ -160,7 +175,7 @@ class Connection:
             while True:
                 try:
                     async with (
-                        self._upload_slots,
+                        self._upload_slots.hold(name),
                         self.transport.request(name, f"/contribute/{index}", payload, headers=headers) as response,
                     ):
                         await response.read()
@@ -184,9 +199,15 @@ class Connection:
             moved = self._changed.wait_until(lambda: get_route() != route)  # noqa: B023 - awaited in this iteration
             await (race(moved, send(route[0])) if route else moved)
 
+    def order_slices(self, slicing: Slicing) -> list[int]:
+        """Returns the order of this worker's transfers. Workers start at different slices, so no aggregator idles."""
+        count = slicing.buffer_index
+        return [(self._index + index) % count if index < count else index for index in slicing.indices]
+
     async def enable_prefetch(self, slicing: Slicing, round_number: int) -> None:
         """Downloads the aggregate of `round_number` as soon as it is sealed. The previous one must be applied."""
         if not self._buffers:
+            self._slicing = slicing
             self._buffers = [np.empty(slicing.get_aggregate_size(index), np.uint8) for index in slicing.indices]
         self._prefetch_round = round_number
         self._start_prefetch()
@@ -197,15 +218,28 @@ class Connection:
             return
         if announcement.attempt == self._prefetched[0] or self._site not in announcement.placement.sites:
             return
-        for task in self._prefetched[1]:
-            task.cancel()
-        paths = (get_blob_path("candidate", self._prefetch_round, announcement.attempt, i) for i in itertools.count())
-        transfers = zip(announcement.placement.sites[self._site], paths, self._buffers, strict=False)
-        self._prefetched = announcement.attempt, [start_task(self._fetch(*transfer)) for transfer in transfers]
+        self._cancel_prefetch()
+        round_number, attempt, slicing = announcement.head.round + 1, announcement.attempt, self._slicing
+        assert slicing is not None
 
-    async def _fetch(self, name: str, path: str, output: Bytes | None = None) -> Bytes:
-        async with self._download_slots:
-            return await self.transport.fetch(name, path, output=output, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+        async def prefetch(index: int) -> Bytes:
+            name, output = announcement.placement.sites[self._site][index], self._buffers[index]
+            path = get_blob_path("candidate", round_number, attempt, index)
+            async with self._download_slots.hold(name):
+                await self.transport.fetch_into(
+                    name, path, slicing.order_by_segment(index, output), DOWNLOAD_IDLE_SECONDS
+                )
+            return output
+
+        self._prefetched = attempt, {index: start_task(prefetch(index)) for index in self.order_slices(slicing)}
+
+    def _cancel_prefetch(self) -> None:
+        for task in self._prefetched[1].values():
+            task.cancel()
+
+    async def _fetch(self, name: str, path: str) -> Bytes:
+        async with self._download_slots.hold(name):
+            return await self.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
 
     async def download(self, kind: str, commit: Commit, index: int) -> Bytes:
         """Returns a committed blob, through this site's aggregator for the slice or, failing that, another."""
@@ -224,6 +258,8 @@ class Connection:
 
         attempt, tasks = self._prefetched
         prefetch = tasks[index] if (kind, commit.attempt) == ("aggregate", attempt) else None
+        if prefetch is None:
+            self._cancel_prefetch()  # It is of another attempt, and would hold the slots.
         path = get_blob_path(kind, commit.round, commit.attempt, index)
         for try_count in itertools.count():
             if prefetch and prefetch.done() and not prefetch.cancelled() and not prefetch.exception():

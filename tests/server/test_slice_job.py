@@ -1,0 +1,93 @@
+"""The streamed exchange between two aggregators, over TLS."""
+
+import asyncio
+import contextlib
+import socket
+import threading
+
+import msgspec
+import numpy as np
+import pytest
+
+from pullpush.algorithm.codec import decode, encode
+from pullpush.config import Config
+from pullpush.errors import UnavailableError
+from pullpush.protocol.credentials import create_credentials
+from pullpush.protocol.layout import TensorSpec
+from pullpush.protocol.messages import ReducePlan
+from pullpush.server.aggregator import Aggregator
+from pullpush.server.reduction import Reduction
+from pullpush.server.slice_job import SliceJob
+from tests.server.builders import create_config, create_slicing
+
+SLICING = create_slicing((TensorSpec("weight", "float32", (400_000,)),), 1)  # Four segments, the last a short one.
+NAMES = ["aggregator-0", "aggregator-1"]
+
+
+class GatedReduction(Reduction):
+    """Sums the last segment only once `gate` is set."""
+
+    gate = None
+
+    def sum_segment(self, name, number):
+        if number == len(self.segment_sizes) - 1:
+            assert self.gate.wait(60)
+        return super().sum_segment(name, number)
+
+
+@contextlib.asynccontextmanager
+async def start_exchange(directory):
+    """Yields the owner's job, the other aggregator's job, and the gate of the latter's site sum."""
+    document = create_config(site_count=2, aggregators_per_site=1).document
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        owner_spec = msgspec.structs.replace(document.servers[0], port=probe.getsockname()[1])
+    config = Config(msgspec.structs.replace(document, servers=(owner_spec, *document.servers[1:])), directory / "c")
+    create_credentials(config)
+    services = [Aggregator(config, name) for name in NAMES]
+    serving = asyncio.create_task(services[0].serve())
+    await asyncio.sleep(0)  # It listens before its first await.
+    jobs, gate = [], threading.Event()
+    for service, value, reduction_type in zip(services, (1, 2), (Reduction, GatedReduction), strict=True):
+        fields = {"round": 1, "attempt": "a", "slice_index": 0, "owner": NAMES[0], "sources": NAMES, "tokens": [0]}
+        plan = ReducePlan(contributor_count=2, weights=np.float32(1).tobytes(), **fields)
+        payload = encode(np.full(SLICING.get_value_count(0), value, np.float32), config.algorithm.upload_bits)
+        reduction = reduction_type(config, SLICING, plan, [payload])
+        reduction.gate = gate
+        jobs.append(SliceJob(service.name, service.transport, reduction))
+    services[0]._jobs[1, "a", 0] = jobs[0]
+    try:
+        yield *jobs, gate
+    finally:
+        gate.set()
+        serving.cancel()
+        for service in services:
+            await service.transport.close()
+
+
+def test_aggregate_begins_before_the_site_sum_ends(tmp_path):
+    async def run():
+        async with start_exchange(tmp_path) as (owner, other, gate):
+            await other.open_aggregate()
+            assert not owner.is_complete and not other.is_complete
+            gate.set()
+            await other.wait_for_aggregate()
+            return [
+                np.concatenate([each async for each in job.open_stored_aggregate().pieces]) for job in (owner, other)
+            ]
+
+    at_owner, at_other = asyncio.run(run())
+    np.testing.assert_array_equal(at_owner, at_other)
+    np.testing.assert_allclose(decode(at_other, 8, np.empty(SLICING.get_value_count(0), np.float32)), 3, rtol=1e-5)
+
+
+def test_attempt_abandoned_in_mid_stream_fails_its_readers(tmp_path):
+    async def run():
+        async with start_exchange(tmp_path) as (owner, other, _):
+            aggregate = await other.open_aggregate()
+            owner.cancel()
+            with pytest.raises(UnavailableError, match="aggregator-0 is unreachable"):
+                async for _ in aggregate.pieces:
+                    pass
+            assert not other.is_complete
+
+    asyncio.run(run())
