@@ -25,13 +25,10 @@ lint: $(INSTALLED)
 
 install: $(INSTALLED)
 
-# PyPI's Linux wheel of torch is the CUDA build, of several GB. The CPU build comes from pip's configured sources or
-# else through uv, which knows PyTorch's own index; PyPI's wheel is the last resort.
+# PyPI's Linux wheel of torch is the CUDA build, of several GB. pip takes the CPU build if one of its sources has it.
 $(INSTALLED): pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet "$(TORCH)+cpu" 2>/dev/null \
-		|| ($(BIN)/pip install --quiet uv && $(BIN)/uv pip install --python $(BIN)/python --torch-backend cpu "$(TORCH)") \
-		|| $(BIN)/pip install "$(TORCH)"
+	$(BIN)/pip install --quiet "$(TORCH)"
 	$(BIN)/pip install --quiet --editable ".[dev]"
 	touch $@
 
@@ -39,7 +36,7 @@ etcd:
 	@command -v etcd >/dev/null \
 		|| (mkdir -p .tools/apt/lists/partial .tools/apt/cache && cd .tools/apt && $(APT) update \
 			&& $(APT) download etcd-server && dpkg-deb --extract etcd-server_*.deb ../etcd && rm -r ../apt) \
-		|| "$$(command -v micromamba || command -v mamba || echo conda)" create --quiet --yes \
+		|| "$$(command -v micromamba || echo conda)" create --quiet --yes \
 			--prefix "$(CURDIR)/.tools/etcd/usr" --override-channels --channel conda-forge etcd \
-		|| (echo "The tests need etcd 3.4 or later on PATH, or apt-get, micromamba, mamba or conda" >&2 && false)
+		|| (echo "The tests need etcd 3.4 or later on PATH, or apt-get, micromamba or conda" >&2 && false)
 	@cd . && etcd --version

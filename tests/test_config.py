@@ -21,6 +21,7 @@ def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
     ("old", "new", "expected_pattern"),
     [
         (SAMPLE, "", "copy the whole bundle again"),
+        ("= 600", "=\u00a0600", r"line 2.*rounds =\\xa0600"),
         ("rounds =", "round =", "`run`; did you mean `rounds`"),
         ("= 600", '= "600"', "`run.rounds`; remove the quotes"),
         ("spectral", "SPECTRAL", "`algorithm.rule`; did you mean `spectral`"),

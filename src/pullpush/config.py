@@ -107,8 +107,16 @@ class Config:
             raise ConfigError(f"{path}: {error.strerror}") from None
         except msgspec.ValidationError as error:
             raise ConfigError(f"{path}: {_explain_validation_error(str(error))}") from None
-        except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
-            raise ConfigError(f"{path}: not valid UTF-8 TOML: {error}") from None
+        except UnicodeDecodeError as error:
+            raise ConfigError(f"{path}: not UTF-8 ({error}); save it in that encoding") from None
+        except tomllib.TOMLDecodeError as error:
+            lines = [
+                text.split("\n")[int(number) - 1]
+                for number in re.findall(r"\(at line (\d+), column \d+\)$", str(error))
+            ]
+            raise ConfigError(
+                f"{path}: not valid TOML: {error}" + "".join(f": {line[:100]!a}" for line in lines)
+            ) from None
         return cls(document, Path(path))
 
     @cached_property

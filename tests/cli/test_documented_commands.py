@@ -30,7 +30,7 @@ def read_snippets(page, language):
     return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
 
 
-def run_script(directory, script, *arguments):
+def run_script(directory, script, *arguments, expected_code=0):
     (directory / "bin").mkdir()
     for name, body in STAND_INS.items():
         (directory / "bin" / name).write_text(f"#!/bin/bash\n{body}\n")
@@ -42,7 +42,7 @@ def run_script(directory, script, *arguments):
         process = ManagedProcess("script", command, directory / "script.log", environment)
         try:
             process.start()
-            assert process.wait() == 0, process.read_log_tail(40)
+            assert process.wait() == expected_code, process.read_log_tail(40)
         finally:
             process.kill()
 
@@ -67,6 +67,12 @@ def test_deployment_page(tmp_path):
 def test_slurm_example(tmp_path):
     run_script(tmp_path, (ROOT / "examples/deploy/train.sbatch").read_text(), "my run", "python", "train.py")
     assert read_rounds(tmp_path / "my run")[-1]["is_final"]
+
+
+def test_slurm_example_gives_up_its_nodes_if_every_worker_keeps_failing(tmp_path):
+    script = (ROOT / "examples/deploy/train.sbatch").read_text()
+    run_script(tmp_path, script, "run", *SCRIPT, "--fault", "crash", expected_code=143)
+    assert "the data set is missing" in (tmp_path / "script.log").read_text()
 
 
 @pytest.mark.parametrize("name", ["server", "workers"])

@@ -38,9 +38,10 @@ def draw_charts(history: History, evaluations: list[Evaluation]) -> list[Chart]:
         last = evaluations[-1]
         add_chart("Held-out accuracy", "Of the committed model.", lambda axes: _draw_accuracy(axes, evaluations))
         if last.class_accuracies:
-            add_chart("Accuracy per class", f"At round {last.round}.", lambda axes: _draw_classes(axes, last))
+            caption = f"At round {last.round}. Gray: no held-out samples."
+            add_chart("Accuracy per class", caption, lambda axes: _draw_classes(axes, last))
     if history.timings:
-        caption = "Collecting is local training and upload. The rest is the servers' time after the seal."
+        caption = "Collect is local training and upload. Other is time without a leader, or whose timings were lost."
         add_chart("Time per round", caption, lambda axes: _draw_phases(axes, history))
         caption = "From the last contributor's last step until 95% of live workers have verified the commit."
         add_chart("Sync time", caption, lambda axes: _draw_sync_time(axes, history))
@@ -63,7 +64,7 @@ def _render_image(draw: Callable[[Axes], None], is_wide: bool) -> str:
         axes.set_xlabel("round")
         draw(axes)
         if axes.get_legend_handles_labels()[0]:
-            figure.legend(loc="outside upper right", ncols=4)
+            figure.legend(loc="outside upper right", ncols=5)
         image = io.BytesIO()
         figure.savefig(image, format="svg", metadata=dict.fromkeys(("Creator", "Date", "Format", "Type")))
     return "data:image/svg+xml;base64," + base64.b64encode(image.getvalue()).decode()
@@ -85,7 +86,10 @@ def _draw_accuracy(axes: Axes, evaluations: list[Evaluation]) -> None:
 
 def _draw_classes(axes: Axes, evaluation: Evaluation) -> None:
     values = np.array(evaluation.class_accuracies, float)
-    axes.stairs(np.nan_to_num(values), np.arange(len(values) + 1) - 0.5, fill=True, color=_BLUE, alpha=0.8)
+    values = values[: np.flatnonzero(~np.isnan(values)).max(initial=0) + 1]  # A model can have unused outputs.
+    edges = np.arange(len(values) + 1) - 0.5
+    axes.stairs(np.nan_to_num(values), edges, fill=True, color=_BLUE, alpha=0.8)
+    axes.stairs(np.isnan(values), edges, fill=True, color=_GRAY, alpha=0.3)
     axes.set(xlabel="class", ylim=(0, 1), xlim=(-0.5, len(values) - 0.5))
     axes.yaxis.set_major_formatter(PercentFormatter(1))
 
@@ -99,6 +103,15 @@ def _draw_phases(axes: Axes, history: History) -> None:
             top[timing.round - 1] += getattr(timing, f"{phase}_seconds")
         axes.stairs(top, edges, baseline=bottom, fill=True, color=color, alpha=0.8, label=phase)
         bottom = top
+    axes.stairs(
+        np.maximum(history.round_seconds, bottom),
+        edges,
+        baseline=bottom,
+        fill=True,
+        color=_GRAY,
+        alpha=0.4,
+        label="other",
+    )
     axes.set(ylabel="seconds", ylim=(0, None))
 
 
