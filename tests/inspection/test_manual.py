@@ -34,6 +34,7 @@ def run_shell_snippets(page, directory):
 
 def test_training_script_page(tmp_path):
     script, adjusted_loss = read_snippets("training-script.md", "python")
+    assert read_snippets("../README.md", "python")[0] in script
     (tmp_path / "train.py").write_text(script.replace("optimizer = ", adjusted_loss + "optimizer = ", 1))
     assert "10 rounds" in run_shell_snippets("training-script.md", tmp_path)
     inputs = np.random.default_rng(0).normal(size=(1000, 8))

@@ -21,14 +21,32 @@ def _format_tensor_line(name: str, dtype: np.dtype[Any], shape: tuple[int, ...])
     return f"{name} {dtype.name} {list(shape)}\n".encode()
 
 
-def compute_model_hash(tensors: Mapping[str, Array]) -> str:
-    """BLAKE3 over the tensors in name order: the line `name dtype [shape]`, then the little-endian bytes."""
-    digest = blake3()
+def _group_hash_inputs(tensors: Mapping[str, Array]) -> list[list[Any]]:
+    """Returns views of what the model hash covers. Short ones are grouped, because BLAKE3 is faster on long inputs."""
+    groups: list[list[Any]] = [[]]
     for name in sorted(tensors):
         array = tensors[name]
-        digest.update(_format_tensor_line(name, array.dtype, array.shape))
-        digest.update(array.tobytes() if array.nbytes < 2**16 else array.reshape(-1).view(np.uint8).data)
+        groups[-1].append(_format_tensor_line(name, array.dtype, array.shape))
+        content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
+        if array.nbytes >= 2**16:
+            groups += [[content], []]
+        else:
+            groups[-1].append(content)
+            if len(groups[-1]) >= 128:
+                groups.append([])
+    return groups
+
+
+def _hash_groups(groups: list[list[Any]]) -> str:
+    digest = blake3()
+    for group in groups:
+        digest.update(group[0] if len(group) == 1 else b"".join(group))
     return digest.hexdigest()
+
+
+def compute_model_hash(tensors: Mapping[str, Array]) -> str:
+    """BLAKE3 over the tensors in name order: the line `name dtype [shape]`, then the little-endian bytes."""
+    return _hash_groups(_group_hash_inputs(tensors))
 
 
 class Slicing:
@@ -106,9 +124,17 @@ class ModelState:
         with np.errstate(over="ignore"):
             return self.views | {name: self.views[name].astype(dtype) for name, dtype in self._conversions.items()}
 
+    @functools.cached_property
+    def _hash_inputs(self) -> list[list[Any]]:
+        return _group_hash_inputs(self.views)
+
+    def compute_hash(self) -> str:
+        """Returns the model hash."""
+        return compute_model_hash(self.get_tensors()) if self._conversions else _hash_groups(self._hash_inputs)
+
     def check_hash(self, commit: Commit) -> None:
         """Raises IntegrityError unless this is the model of `commit`."""
-        if (actual := compute_model_hash(self.get_tensors())) != commit.model_hash:
+        if (actual := self.compute_hash()) != commit.model_hash:
             raise IntegrityError(f"the model of round {commit.round} has hash {actual}, expected {commit.model_hash}")
 
     def apply_slice(

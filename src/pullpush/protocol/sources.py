@@ -130,6 +130,12 @@ class DirectorySource(Source):
     async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
         return await self._read(lambda store: store.read_aggregate(slicing, commit, index))
 
+    async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
+        try:  # One hop to a thread, which costs more than reading a small slice.
+            return await self._read(lambda store: [store.read_aggregate(slicing, commit, i) for i in slicing.indices])
+        except IntegrityError:
+            return await super().read_aggregate(slicing, commit)
+
     async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
         return await self._read(lambda store: store.read_snapshot_part(commit, index))
 

@@ -15,7 +15,7 @@ from pullpush.protocol.concurrency import Signal, start_task
 from pullpush.protocol.files import compute_hash, sync_directory, write_checked
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
-from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
+from pullpush.protocol.model_state import ModelState, Slicing
 from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.sources import RECORD_BATCH_SIZE, ReplicaSource, check_parent
 from pullpush.protocol.store import Store
@@ -157,10 +157,9 @@ class Chain:
 
         def derive() -> str:
             self._candidate.apply_aggregate(payloads, rate, momentum, parent=self._state)
-            tensors = self._candidate.get_tensors()
             if not is_committed:
-                self._check_divergence(tensors)
-            return compute_model_hash(tensors)
+                self._check_divergence(self._candidate.get_tensors())
+            return self._candidate.compute_hash()
 
         if self._snapshot and self._snapshot[0] is self._candidate:
             await self.wait_for_snapshot()
