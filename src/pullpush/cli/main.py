@@ -1,5 +1,7 @@
 """The `pullpush` command."""
 
+import atexit
+import gc
 import signal
 import sys
 
@@ -46,6 +48,7 @@ def _exit_on_signal(number: int, _: object) -> None:
 def main() -> None:
     """Runs a command. An expected failure prints its cause, with no traceback."""
     signal.signal(signal.SIGTERM, _exit_on_signal)
+    atexit.register(gc.freeze)  # The last collection, over all imported modules, is a fifth of a short command's time.
     try:
         app()
     except (PullPushError, OSError) as error:
