@@ -55,6 +55,7 @@ def parse_options():
     add("--seed", type=int, default=0)
     add("--compression", default="none", help="none; fp16 for hivemind and gloo; 8bit for hivemind")
     add("--matchmaking-seconds", type=float, default=15.0, help="hivemind restarts an incomplete group after this")
+    add("--chunk-timeout-seconds", type=float, default=60.0, help="hivemind then averages without the silent peer")
     add("--train", action="store_true", help="train the mixture task and print its held-out accuracy")
     add("--target-accuracy", type=float, default=100.0, help="with --train: stop at this percentage")
     add("--learning-rate", type=float, default=0.02, help="with --train: the peak of the inner schedule")

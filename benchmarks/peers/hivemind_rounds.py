@@ -1,5 +1,7 @@
 """Local SGD on hivemind's DecentralizedAverager, with one group of all workers and its default TLS."""
 
+import asyncio
+import functools
 import socket
 
 import hivemind
@@ -23,6 +25,8 @@ def extract_8bit_tensor(_, message):
 
 # hivemind 1.1.12's own decoder raises TypeError on NumPy 2.4, and its peers then keep their own values.
 Uniform8BitQuantization.extract = extract_8bit_tensor
+# Every peer opens a stream at the same instant, and hivemind's daemon resets those beyond the default backlog of 100.
+asyncio.start_unix_server = functools.partial(asyncio.start_unix_server, backlog=4096)
 
 
 def start_dht(options, store, index):
@@ -35,7 +39,6 @@ def start_dht(options, store, index):
         auto_nat=False,
         nat_port_map=False,
         use_relay=False,
-        conn_manager=False,  # keeps the connections to all peers open
         startup_timeout=options.timeout_seconds,
         wait_timeout=options.matchmaking_seconds,
     )
@@ -59,6 +62,7 @@ def run_worker(options, workload, index):
         min_group_size=options.workers,
         min_matchmaking_time=options.matchmaking_seconds,
         request_timeout=options.matchmaking_seconds / 2,
+        next_chunk_timeout=options.chunk_timeout_seconds,  # By default it waits without end for a lost stream.
         compression=_COMPRESSIONS[options.compression](),
         allow_state_sharing=False,
     )
