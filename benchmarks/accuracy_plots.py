@@ -5,8 +5,8 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from benchmarks.accuracy import RESULTS_PATH, read_results, select_results
 from benchmarks.simulation.suites import SUITES
+from benchmarks.sweep import RESULTS_PATH, read_results, select_results
 
 _PROGRESS = np.arange(10, 101, 10)
 

@@ -18,10 +18,10 @@ import numpy as np
 import torch
 from threadpoolctl import threadpool_limits
 
-from benchmarks.accuracy import HELD_OUT_SEEDS
 from benchmarks.colluding_attacks import weigh_updates
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Scenario
+from benchmarks.sweep import HELD_OUT_SEEDS
 from pullpush.algorithm.coordinate_wise import compute_trimmed_mean
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.settings import AlgorithmSettings

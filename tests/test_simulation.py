@@ -6,26 +6,36 @@ from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario
 from pullpush import Worker
+from pullpush.algorithm.adjusted_loss import compute_adjustment
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.cli.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.demo.tasks import create_task
 from pullpush.worker.torch_batch_norm import BatchNormFreezer
 from pullpush.worker.torch_loss import AdjustedLoss
+from pullpush.worker.torch_second_moment import average_second_moments
 from tests.pytorch.training import read_state_dict, run_workers, save_module
 
 FLOAT32 = {"upload_bits": 32, "download_bits": 32}
 
 
 @pytest.mark.parametrize(
-    ("name", "optimizer_name", "is_frozen", "batch_count"),
-    [("mlp", "sgd", False, 3), ("mlp", "adamw", False, 1), ("cnn", "sgd", False, 1), ("cnn", "sgd", True, 1)],
+    ("name", "second_moment", "is_frozen", "batch_count"),
+    [
+        ("mlp", None, False, 3),
+        ("mlp", "element", False, 1),
+        ("mlp", "tensor", False, 1),
+        ("cnn", None, False, 1),
+        ("cnn", None, True, 1),
+    ],
 )
-def test_kernels_match_pytorch(name, optimizer_name, is_frozen, batch_count):
+def test_kernels_match_pytorch(name, second_moment, is_frozen, batch_count):
+    optimizer_name = "adamw" if second_moment else "sgd"
     task = create_task(name, worker_count=256, site_count=4, seed=0)
     (inputs, labels), generator = task.get_shard(0), np.random.default_rng(0)
     samples = generator.integers(len(labels), size=(5, batch_count, 16))
-    offsets = generator.standard_normal(task.class_count, np.float32)
+    counts = labels.bincount(minlength=task.class_count)
+    criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts)
 
     expected = task.create_model()
     optimizer = torch.optim.SGD(expected.parameters(), 0.01, momentum=0.9, weight_decay=0.01)
@@ -34,15 +44,17 @@ def test_kernels_match_pytorch(name, optimizer_name, is_frozen, batch_count):
     freezer = BatchNormFreezer(expected, optimizer)
     if is_frozen:
         freezer.freeze()
-    for batch in samples.reshape(5, -1):
+    for step_index, batch in enumerate(samples.reshape(5, -1)):
         optimizer.zero_grad()
-        torch.nn.functional.cross_entropy(expected(inputs[batch]) + torch.from_numpy(offsets), labels[batch]).backward()
+        criterion(expected(inputs[batch]), labels[batch]).backward()
         optimizer.step()
+        if second_moment == "tensor":
+            average_second_moments(optimizer, step_index)
 
     network = Network(task.create_model(), inputs.shape[1:], 16)
     values = network.initial_parameters, network.initial_statistics
-    state, shard = Optimizer(optimizer_name, 0.01, len(values[0])), (inputs.numpy(), labels.numpy())
-    network.train(shard, samples, *values, state, 0.01, logit_offsets=offsets, is_frozen=is_frozen)
+    state, shard = Optimizer(optimizer_name, 0.01, len(values[0]), second_moment), (inputs.numpy(), labels.numpy())
+    network.train(shard, samples, *values, state, 0.01, adjustment=compute_adjustment(counts), is_frozen=is_frozen)
     for key, tensor in network.load(*values).state_dict().items():
         if tensor.is_floating_point():
             torch.testing.assert_close(tensor, expected.state_dict()[key], rtol=0, atol=1e-4)
@@ -63,7 +75,7 @@ def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, tol
         batches = generator.integers(len(labels), size=(round_count * step_count, 16))
         model = task.create_model()
         optimizer = task.create_optimizer(model)
-        criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts[index], counts.sum(axis=0))
+        criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts[index], task.get_reference_prior(index))
 
         def get_factor(completed_rounds):
             return task.get_learning_rate_factor(completed_rounds / round_count)

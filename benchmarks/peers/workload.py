@@ -47,7 +47,9 @@ class Trainer:
         self._optimizer = data.task.create_optimizer(self._model)
         self._criterion = torch.nn.CrossEntropyLoss()
         if options.adjusted_loss:
-            self._criterion = AdjustedLoss(self._criterion, data.class_counts[index], data.class_counts.sum(axis=0))
+            self._criterion = AdjustedLoss(
+                self._criterion, data.class_counts[index], data.task.get_reference_prior(index)
+            )
 
     def iterate_steps(self, round_number, weights):
         """Takes one optimizer step per iteration, starting from `weights`."""

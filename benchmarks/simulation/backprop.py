@@ -8,6 +8,7 @@ import numpy as np
 
 from benchmarks.simulation.matmul import add_and_clamp, compile_function, copy_row, multiply, sum_row, transpose
 from pullpush.worker.torch_batch_norm import CLIP_FACTOR, NORM_AVERAGING_RATE
+from pullpush.worker.torch_second_moment import get_averaging_interval
 
 LAYER = np.dtype(
     [
@@ -24,6 +25,7 @@ LAYER = np.dtype(
 INPUT, _COLUMNS, _NORMALIZED, _INVERSE_DEVIATIONS, _GRADIENT, _SCRATCH = range(6)
 WORKSPACE_ROW_COUNT = 6
 _ZERO, _ONE = np.float32(0), np.float32(1)
+_AVERAGING_INTERVAL = get_averaging_interval(0.999)
 
 
 @compile_function
@@ -113,11 +115,13 @@ def _run_backward(layers, patches, workspaces, parameters, gradient, is_frozen, 
 
 
 @compile_function
-def _differentiate_loss(workspace, labels, samples, logit_offsets):
+def _differentiate_loss(workspace, labels, samples, logit_offsets, margin):
     """Writes the gradient of the mean cross-entropy with respect to the logits."""
     size, logits, errors = len(samples), workspace[INPUT], workspace[_GRADIENT]
     largest, total = workspace[_SCRATCH, :size], workspace[_COLUMNS, :size]
     largest[:], total[:] = -np.inf, 0
+    for j in range(size):
+        logits[labels[samples[j]] * size + j] -= margin
     for k in range(len(logit_offsets)):
         row, offset = logits[k * size :], logit_offsets[k]
         for j in range(size):
@@ -180,14 +184,15 @@ def _step_adamw(parameters, gradient, share, correction, rate, decay, moments, s
 
 
 @compile_function
-def train(network, inputs, labels, samples, logit_offsets, parameters, statistics, is_frozen, correction, optimizer):
+def train(network, inputs, labels, samples, adjustment, parameters, statistics, is_frozen, correction, optimizer):
     """Takes one step for each `samples[step, batch, :]`, on the mean gradient of that step's batches.
 
-    `optimizer` is (learning rate, weight decay, earlier steps, mean norm, moments): one row of moments means SGD with
-    momentum 0.9, and two rows mean AdamW. Each step also adds the learning rate times `correction`.
+    `optimizer` is (learning rate, weight decay, earlier steps, mean norm, moments, ranges): one row of moments means
+    SGD with momentum 0.9, and two rows mean AdamW, whose second moment is averaged within each range. Each step also
+    adds the learning rate times `correction`. `adjustment` is (logit offsets, margin).
     """
     layers, patches, workspaces, gradients = network
-    rate, decay, earlier_step_count, mean_norm, moments = optimizer
+    rate, decay, earlier_step_count, mean_norm, moments, averaged_ranges = optimizer
     step_count, batch_count, batch_size = samples.shape
     gradient, share, input_size = gradients[0], np.float32(1 / batch_count), inputs.shape[1]
     for step in range(step_count):
@@ -196,7 +201,7 @@ def train(network, inputs, labels, samples, logit_offsets, parameters, statistic
                 copy_row(workspaces[0, _SCRATCH, j * input_size :], inputs[samples[step, batch, j]], input_size, False)
             transpose(workspaces[0, INPUT], workspaces[0, _SCRATCH], batch_size, input_size)
             _run_forward(layers, patches, workspaces, parameters, statistics, is_frozen, batch_size)
-            _differentiate_loss(workspaces[-1], labels, samples[step, batch], logit_offsets)
+            _differentiate_loss(workspaces[-1], labels, samples[step, batch], *adjustment)
             _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], is_frozen, batch_size)
             if batch:
                 copy_row(gradient, gradients[1], len(gradient), True)
@@ -206,3 +211,6 @@ def train(network, inputs, labels, samples, logit_offsets, parameters, statistic
             _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
         else:
             _step_adamw(parameters, gradient, share, correction, rate, decay, moments, earlier_step_count + step + 1)
+            if step % _AVERAGING_INTERVAL == 0:
+                for first, last in averaged_ranges:
+                    moments[1, first:last] = moments[1, first:last].mean()

@@ -4,6 +4,7 @@ import numpy as np
 
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario, create_problem, get_learning_rate
+from pullpush.algorithm.adjusted_loss import Adjustment
 from pullpush.demo.tasks import Task
 
 
@@ -20,13 +21,13 @@ def train_baseline(scenario: Scenario) -> dict:
     network = Network(problem.module, union[0].shape[1:], group_size)
     parameters, statistics = network.initial_parameters, network.initial_statistics
     optimizer = Optimizer(scenario.optimizer, problem.weight_decay, len(parameters))
-    offsets, curve = np.zeros(problem.module[-1].out_features, np.float32), []
+    adjustment, curve = Adjustment(np.zeros(problem.module[-1].out_features, np.float32), 0.0), []
     for round_number in range(1, scenario.round_count + 1):
         samples, rate = (
             generator.integers(len(union[1]), size=shape),
             get_learning_rate(scenario, problem, round_number),
         )
-        network.train(union, samples, parameters, statistics, optimizer, rate, logit_offsets=offsets)
+        network.train(union, samples, parameters, statistics, optimizer, rate, adjustment=adjustment)
         if round_number * 10 % scenario.round_count < 10:
             curve.append(problem.evaluate(network.load(parameters, statistics)))
     return curve[-1] | {"curve": [round(scores["accuracy"], 2) for scores in curve]}

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario, Shard, create_problem, get_learning_rate
-from pullpush.algorithm.adjusted_loss import compute_logit_offsets
+from pullpush.algorithm.adjusted_loss import compute_adjustment
 from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.coordinate_wise import aggregate_buffer, compute_trimmed_mean
@@ -58,7 +58,10 @@ class Simulation:
         self.trust = np.ones(scenario.worker_count)
         """Of each worker in the last round; NaN if it was not sealed."""
         self.states = [ConsensusState(settings, network.block_tensors) for _ in problem.shards]
-        self._optimizers = [Optimizer(scenario.optimizer, problem.weight_decay, len(self.model)) for _ in self.states]
+        self._optimizers = [
+            Optimizer(scenario.optimizer, problem.weight_decay, len(self.model), settings.second_moment)
+            for _ in self.states
+        ]
         self._generators = [np.random.default_rng([scenario.seed, 4, worker]) for worker in range(len(self.states))]
         self._projection = Projection(scenario.seed, network.block_tensors)
 
@@ -67,13 +70,9 @@ class Simulation:
         self._shards = list(problem.shards)
         for worker in self.attack.attackers:
             self._shards[worker] = self.attack.corrupt_shard(self, worker)
-        self._logit_offsets = [
-            compute_logit_offsets(
-                np.bincount(labels, minlength=counts.shape[1]),
-                counts.sum(axis=0),
-                strength=scenario.adjustment_strength,
-            )
-            for _, labels in self._shards
+        self._adjustments = [
+            compute_adjustment(np.bincount(labels, minlength=len(prior)), prior, strength=scenario.adjustment_strength)
+            for (_, labels), prior in zip(self._shards, problem.reference_priors, strict=True)
         ]
         self._slowdown_indices = problem.get_slowdown_indices(scenario.seed)
 
@@ -83,7 +82,7 @@ class Simulation:
         "curve" is the accuracy, "spreads" the spread of the updates, and "offsets" the median distance of a worker's
         start from the committed model.
         """
-        curve, spreads, offsets = [], [], []
+        curve, spreads, offsets, trusts = [], [], [], []
         while self.round_number < self.scenario.round_count:
             previous_model = self.model.copy()
             try:
@@ -91,12 +90,17 @@ class Simulation:
                     self.run_round()
             except FloatingPointError:
                 return {"accuracy": 0.0, "diverged_round": self.round_number + 1}
+            trusts.append(self.trust.copy())
             if self.round_number * 10 % self.scenario.round_count < 10:
                 curve.append(self.evaluate())
                 spreads.append(round(self.spread, 4))
                 distances = [np.linalg.norm(state.start - previous_model) for state in self.states]
                 offsets.append(round(float(np.median(distances)), 4))
         accuracies = [round(scores["accuracy"], 2) for scores in curve]
+        is_attacker = np.isin(range(len(self.trust)), self.attack.attackers)
+        for name, is_member in (("honest_trust", ~is_attacker), ("attacker_trust", is_attacker)):
+            if np.isfinite(values := np.array(trusts)[:, is_member]).any():
+                curve[-1][name] = round(float(np.nanmean(values)), 3)
         return curve[-1] | {"curve": accuracies, "spreads": spreads, "offsets": offsets}
 
     def evaluate(self) -> dict[str, float]:
@@ -141,7 +145,7 @@ class Simulation:
         progress = self.round_number / scenario.round_count
         state.begin_round(self.model, self.spread)
         samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, Task.batch_size))
-        options = {"logit_offsets": self._logit_offsets[worker], "correction": state.correction}
+        options = {"adjustment": self._adjustments[worker], "correction": state.correction}
         options["is_frozen"] = self.settings.is_batch_norm_frozen(progress)
         self.network.train(shard, samples, state.local, statistics, self._optimizers[worker], rate, **options)
         rate_sums = np.full(self.network.block_tensors[-1] + 1, rate * step_count, np.float32)

@@ -5,6 +5,7 @@ import torch
 from torch import nn
 
 from benchmarks.simulation import backprop
+from pullpush.algorithm.adjusted_loss import Adjustment
 from pullpush.algorithm.kernels import BLOCK_SIZE, Floats, Indices
 
 
@@ -22,6 +23,7 @@ class Network:
         block_counts = [-(-parameter.numel() // BLOCK_SIZE) for parameter in module.parameters()]
         self.block_tensors = np.repeat(np.arange(len(block_counts)), block_counts)
         self._offsets = dict(zip(module.parameters(), BLOCK_SIZE * np.cumsum([0, *block_counts[:-1]]), strict=True))
+        self._ranges = np.array([(first, first + parameter.numel()) for parameter, first in self._offsets.items()])
         self._buffers = [buffer for buffer in module.buffers() if buffer.is_floating_point()]
         self.initial_parameters = self.flatten([parameter.detach() for parameter in module.parameters()])
         self.initial_statistics = torch.cat([torch.zeros(0), *self._buffers]).numpy()
@@ -72,7 +74,7 @@ class Network:
         optimizer: "Optimizer",
         learning_rate: float,
         *,
-        logit_offsets: Floats,
+        adjustment: Adjustment,
         correction: Floats | float = 0.0,
         is_frozen: bool = False,
     ) -> None:
@@ -80,9 +82,10 @@ class Network:
         aligned_parameters, aligned_correction = self._vectors
         aligned_parameters[:], aligned_correction[:] = parameters, correction
         rates = np.float32(learning_rate), np.float32(optimizer.weight_decay)
-        state = *rates, optimizer.step_count, optimizer.mean_norm, optimizer.moments
+        averaged_ranges = self._ranges if optimizer.second_moment == "tensor" else self._ranges[:0]
+        state = *rates, optimizer.step_count, optimizer.mean_norm, optimizer.moments, averaged_ranges
         inputs, labels = shard[0].reshape(len(shard[0]), -1), shard[1]
-        arguments = logit_offsets, aligned_parameters, statistics, is_frozen, aligned_correction, state
+        arguments = tuple(adjustment), aligned_parameters, statistics, is_frozen, aligned_correction, state
         backprop.train(self._kernel_state, inputs, labels, samples, *arguments)
         parameters[:] = aligned_parameters
         optimizer.step_count += len(samples)
@@ -91,6 +94,7 @@ class Network:
 class Optimizer:
     """The state of `torch.optim.SGD(momentum=0.9)`, or of `torch.optim.AdamW` if `name` is "adamw"."""
 
-    def __init__(self, name: str, weight_decay: float, parameter_count: int) -> None:
+    def __init__(self, name: str, weight_decay: float, parameter_count: int, second_moment: str = "element") -> None:
+        self.second_moment = second_moment
         self.weight_decay, self.step_count, self.mean_norm = weight_decay, 0, np.zeros(1)
         self.moments = create_aligned_zeros({"sgd": 1, "adamw": 2}[name], parameter_count)

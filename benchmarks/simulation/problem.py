@@ -8,7 +8,8 @@ import numpy as np
 import torch
 from torch import nn
 
-from pullpush.algorithm.kernels import Floats, Indices
+from pullpush.algorithm.adjusted_loss import STRENGTH
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.demo.data import draw_class_priors
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import TASKS, Task, create_task
@@ -33,11 +34,11 @@ class Scenario:
     learning_rate: float | None = None
     """None takes the task's value, as does `weight_decay`."""
     weight_decay: float | None = None
-    adjustment_strength: float = 0.5
+    adjustment_strength: float = STRENGTH
     """Of the adjusted loss; 0 is plain cross-entropy."""
     has_stragglers: bool = True
     """The persistent stragglers are the workers that hold most of the last two classes."""
-    deadline_factor: float = 1.1
+    deadline_factor: float = 1.03
     """The deadline, as a multiple of the median worker's time for `local_steps`."""
 
 
@@ -50,6 +51,8 @@ class Problem:
     sites: Indices
     held_out: Shard
     held_out_sites: Indices
+    reference_priors: list[Doubles]
+    """Of each worker's adjusted loss."""
     learning_rate: float
     weight_decay: float
 
@@ -104,7 +107,7 @@ def _create_fashion_problem(scenario: Scenario) -> Problem:
     torch.manual_seed(scenario.seed)
     module = nn.Sequential(nn.Linear(208, 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 10))
     shards = [(inputs[owners == worker], labels[owners == worker]) for worker in range(worker_count)]
-    return Problem(module, shards, sites, held_out, sites[held_out_owners], 0.01, 5e-4)
+    return Problem(module, shards, sites, held_out, sites[held_out_owners], [np.ones(10)] * worker_count, 0.01, 5e-4)
 
 
 def _create_builtin_problem(scenario: Scenario) -> Problem:
@@ -113,7 +116,8 @@ def _create_builtin_problem(scenario: Scenario) -> Problem:
     tensors = [*map(task.get_shard, range(scenario.worker_count)), task.held_out]
     *shards, held_out = [(inputs.numpy(), labels.numpy()) for inputs, labels in tensors]
     rates = definition.learning_rate, definition.weight_decay
-    return Problem(task.create_model(), shards, task.sites, held_out, task.sites[task.held_out_workers], *rates)
+    held_out_sites, priors = task.sites[task.held_out_workers], list(map(task.get_reference_prior, range(len(shards))))
+    return Problem(task.create_model(), shards, task.sites, held_out, held_out_sites, priors, *rates)
 
 
 def create_problem(scenario: Scenario) -> Problem:

@@ -1,21 +1,29 @@
 import numpy as np
 import pytest
 
-from pullpush.algorithm.adjusted_loss import compute_logit_offsets
+from pullpush.algorithm.adjusted_loss import compute_adjustment
 
 
-def test_shard_with_the_fleet_prior_gets_equal_offsets():
-    assert np.ptp(compute_logit_offsets([900, 90, 10], [0.9, 0.09, 0.01])) < 1e-6
+def test_shard_with_the_reference_prior_is_not_adjusted():
+    offsets, margin = compute_adjustment([900, 90, 10], [0.9, 0.09, 0.01])
+    assert np.ptp(offsets) < 1e-6
+    assert margin == pytest.approx(0, abs=1e-9)
 
 
 def test_offsets_follow_the_counts_and_are_finite_for_absent_classes():
-    offsets = compute_logit_offsets([900, 100, 0])
+    offsets, margin = compute_adjustment([900, 100, 0])
     assert offsets[0] > offsets[1] > offsets[2] > -5
-    assert not compute_logit_offsets([900, 100, 0], strength=0).any()
+    assert 0 < margin < offsets[0] - offsets[2]
+    assert not compute_adjustment([900, 100, 0], strength=0).offsets.any()
+
+
+def test_reference_may_lack_a_class_that_the_shard_lacks():
+    offsets, margin = compute_adjustment([9, 1, 0, 0], [10, 10, 10, 0])
+    assert offsets[2] == offsets[3] and np.isfinite(margin)
 
 
 @pytest.mark.parametrize(
-    ("counts", "fleet_counts", "message"),
+    ("counts", "reference_counts", "message"),
     [
         ([0, 0], None, "no sample"),
         ([1, -1], None, "not negative"),
@@ -23,6 +31,6 @@ def test_offsets_follow_the_counts_and_are_finite_for_absent_classes():
         ([1, 2], [1, 0], "positive"),
     ],
 )
-def test_bad_counts_are_refused(counts, fleet_counts, message):
+def test_bad_counts_are_refused(counts, reference_counts, message):
     with pytest.raises(ValueError, match=message):
-        compute_logit_offsets(counts, fleet_counts)
+        compute_adjustment(counts, reference_counts)

@@ -86,6 +86,28 @@ def test_drift_correction_uses_the_learning_rate_of_each_group(tmp_path):
             assert second == pytest.approx([-301 * rate / 2 * 3.0 for rate in rates], rel=1e-3)
 
 
+@pytest.mark.parametrize(("second_moment", "expected_sign"), [("tensor", 1), ("element", -1)])
+def test_small_gradients_of_a_majority_do_not_outvote_a_large_one_under_adam(tmp_path, second_moment, expected_sign):
+    algorithm = msgspec.structs.replace(PLAIN_AVERAGE, second_moment=second_moment)
+
+    def create_model():
+        return nn.ParameterList([torch.zeros(8)])
+
+    def train(index):
+        model, gradient = create_model(), torch.tensor([0.01 if index else -1.0, *[1.0] * 7])
+        optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
+        with Worker(model, optimizer, cluster.config.path, index=index) as worker:
+            for _ in worker.iterate([None]):
+                optimizer.zero_grad()
+                (model[0] @ gradient).backward()
+                optimizer.step()
+        return model[0][0].sign().item()
+
+    options = {"worker_count": 3, "rounds": 1, "local_steps": 100, "algorithm": algorithm}
+    with start_cluster(tmp_path, create_model(), **options) as cluster:
+        assert run_workers(train, 3) == [expected_sign] * 3
+
+
 @pytest.mark.parametrize("is_fused", [False, True])
 def test_steps_that_a_scaler_skips_are_not_counted(tmp_path, is_fused):
     model, batch_count, skipped_count = create_classifier(), 0, 0

@@ -18,6 +18,7 @@ PLAIN_AVERAGE = AlgorithmSettings(
     outer_rate=1,
     outer_momentum=0,
     freeze_batch_norm_at=1,
+    second_moment="element",
     pull=1,
     push=0,
     upload_bits=32,

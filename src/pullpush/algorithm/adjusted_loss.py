@@ -1,27 +1,46 @@
-"""Logit adjustment: keeps a worker from spending its local steps on learning its own label skew."""
+"""Logit adjustment: keeps a worker from spending its local steps on learning its own label skew.
+
+journal/adjusted-loss.md has the evidence for each constant.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from pullpush.algorithm.kernels import Floats
 
+STRENGTH = 0.85
+_RATIO_FLOOR = 0.1  # bounds an absent class's offset
+_MARGIN_FRACTION = 0.7
 
-def compute_logit_offsets(
-    class_counts: ArrayLike, fleet_class_counts: ArrayLike | None = None, *, strength: float = 0.5
-) -> Floats:
-    """Returns `strength * log(local prior / fleet prior)`, to add to the logits in the training loss only.
 
-    `class_counts[k]` is the number of samples of class k in this worker's shard. `fleet_class_counts` are the counts
-    or frequencies in the union of the shards; without them, the model is trained for equally frequent classes.
+class Adjustment(NamedTuple):
+    """In the training loss only, `offsets` is added to the logits and `margin` is subtracted from the target's."""
+
+    offsets: Floats
+    margin: float
+
+
+def compute_adjustment(
+    class_counts: ArrayLike, reference_counts: ArrayLike | None = None, *, strength: float = STRENGTH
+) -> Adjustment:
+    """Returns offsets of `strength * log(local prior / reference prior)`, and a margin that is zero without skew.
+
+    `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
+    frequencies that the model should expect; without them, classes are equally frequent. The offsets favor a sample's
+    own class on average, which makes the loss too easy; the margin takes most of that advantage back.
     """
     counts = np.asarray(class_counts, np.float64)
-    fleet_counts = np.ones_like(counts) if fleet_class_counts is None else np.asarray(fleet_class_counts, np.float64)
-    if counts.ndim != 1 or counts.shape != fleet_counts.shape:
-        raise ValueError(f"expected one count per class, got shapes {counts.shape} and {fleet_counts.shape}")
-    if not (np.isfinite(counts + fleet_counts).all() and (counts >= 0).all() and (fleet_counts > 0).all()):
-        raise ValueError("class_counts must be finite and not negative, and fleet_class_counts finite and positive")
+    reference = np.ones_like(counts) if reference_counts is None else np.asarray(reference_counts, np.float64)
+    if counts.ndim != 1 or counts.shape != reference.shape:
+        raise ValueError(f"expected one count per class, got shapes {counts.shape} and {reference.shape}")
+    if not (np.isfinite(counts + reference).all() and (counts >= 0).all() and (reference >= 0).all()):
+        raise ValueError("class_counts and reference_counts must be finite and not negative")
     if not counts.any():
         raise ValueError("class_counts has no sample")
-    ratios = (counts / counts.sum()) / (fleet_counts / fleet_counts.sum())
-    offsets: Floats = (strength * np.log(ratios + 0.01)).astype(np.float32)  # 0.01 bounds an absent class's offset
-    return offsets
+    if len(missing := np.flatnonzero((counts > 0) & (reference == 0))):
+        raise ValueError(f"class_counts has samples of class {missing[0]}, so its reference count must be positive")
+    prior, reference_prior = counts / counts.sum(), reference / reference.sum()
+    offsets = strength * np.log(prior / np.where(counts > 0, reference_prior, 1) + _RATIO_FLOOR)
+    return Adjustment(offsets.astype(np.float32), _MARGIN_FRACTION * float((prior - reference_prior) @ offsets))

@@ -15,6 +15,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # Aggregation
     rule: Rule = "spectral"
     byzantine_fraction: Annotated[float, Meta(ge=0, le=0.25)] = 0.1
+    max_shard_weight: Annotated[float, Meta(ge=1, le=1e6)] = 4.0
+    """Limit of a shard's weight, as a multiple of the mean weight, since the attackers may hold the largest shards."""
 
     # Outer step
     outer_rate: Annotated[float, Meta(gt=0, le=10)] = 1.3
@@ -29,6 +31,9 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # Local training
     freeze_batch_norm_at: Fraction = 0.5
     """Progress from which BatchNorm layers train on their committed statistics; 1 means never."""
+    second_moment: Literal["tensor", "element"] = "tensor"
+    """What Adam keeps one scale for. "element" leaves Adam as it is, which suits IID shards and costs 6 points under
+    label skew: see journal/adam.md."""
 
     # Encoding
     upload_bits: Bits = 4

@@ -17,8 +17,6 @@ TENSOR_CLIP_FACTOR = 2.0
 """Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
-MAX_RELATIVE_SHARE = 2.0
-"""Limit of a shard's weight, as a multiple of the mean weight, since the attackers may hold the largest shards."""
 HISTORY_DECAYS = (0.98, 0.8)
 """Per round. The first matches the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
@@ -83,13 +81,13 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _cap_sizes(shard_sizes: Doubles) -> Doubles:
-    """Returns the sizes under the largest cap that is at most MAX_RELATIVE_SHARE times their capped mean."""
+def _cap_sizes(shard_sizes: Doubles, max_ratio: float) -> Doubles:
+    """Returns the sizes under the largest cap that is at most `max_ratio` times their capped mean."""
     descending = np.sort(shard_sizes)[::-1]
-    # With the k largest capped, cap = MAX_RELATIVE_SHARE * (k * cap + sum of the others) / n.
-    counts = np.arange(np.ceil(len(descending) / MAX_RELATIVE_SHARE), dtype=np.int64)
+    # With the k largest capped, cap = max_ratio * (k * cap + sum of the others) / n.
+    counts = np.arange(np.ceil(len(descending) / max_ratio), dtype=np.int64)
     remainders = np.cumsum(descending[::-1])[::-1][counts]
-    capped: Doubles = np.minimum(shard_sizes, (remainders / (len(descending) / MAX_RELATIVE_SHARE - counts)).min())
+    capped: Doubles = np.minimum(shard_sizes, (remainders / (len(descending) / max_ratio - counts)).min())
     return capped
 
 
@@ -156,7 +154,7 @@ def compute_weights(
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
-            shard_sizes = _cap_sizes(shard_sizes)
+            shard_sizes = _cap_sizes(shard_sizes, settings.max_shard_weight)
             # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
             history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]

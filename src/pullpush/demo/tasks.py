@@ -97,6 +97,14 @@ class Task:
         """Returns a short warm-up times a cosine. `progress` is the completed rounds over all rounds."""
         return min(1.0, 1 / 3 + 100 * progress) * (1 + math.cos(math.pi * progress)) / 2
 
+    def get_reference_prior(self, worker_index: int) -> Doubles:
+        """Returns the class frequencies for a worker's adjusted loss: its site's, if a sample shows its site."""
+        if not np.ptp(self.mixture.site_offsets):
+            return self.class_shares
+        is_member = self.sites == self.sites[worker_index]
+        prior: Doubles = np.average(self.class_priors, axis=0, weights=is_member * self.shard_sizes)
+        return prior
+
     def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
         """Generates one worker's inputs and labels."""
         return self._draw_samples(1 + worker_index, np.full(self.shard_sizes[worker_index], worker_index))

@@ -73,7 +73,8 @@ def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_
         labels = torch.from_numpy(corrupt_labels(scenario.attack, labels.numpy(), task.class_count))
     model = task.create_model()
     optimizer = task.create_optimizer(model)
-    criterion = AdjustedLoss(nn.CrossEntropyLoss(), labels.bincount(minlength=task.class_count), task.class_shares)
+    class_counts = labels.bincount(minlength=task.class_count)
+    criterion = AdjustedLoss(nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index))
     round_number, slowdown, awake_since, has_corrupted = 0, 1.0, 0.0, False
 
     def corrupt_upload(arrays: ArrayWorker) -> None:

@@ -14,6 +14,7 @@ from pullpush.worker.array_worker import ArrayWorker, Round
 from pullpush.worker.torch_batch_norm import BatchNormFreezer
 from pullpush.worker.torch_batches import Batch, repeat_batches
 from pullpush.worker.torch_schedule import Schedule, Scheduler, SchedulerUnit, check_scheduler
+from pullpush.worker.torch_second_moment import average_second_moments
 from pullpush.worker.torch_tensors import (
     DriftCorrection,
     convert_to_array,
@@ -108,6 +109,8 @@ class Worker:
         # A scaler calls a fused optimizer even for a skipped step, and tells it through `found_inf`.
         if self.round and not getattr(optimizer, "found_inf", None):
             self._correction.apply_step()
+            if self.config.algorithm.second_moment == "tensor":
+                average_second_moments(optimizer, self.step_count)
             self.step_count += 1
             self._has_stepped = True
 
