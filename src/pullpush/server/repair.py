@@ -14,6 +14,7 @@ from pullpush.protocol.sources import DirectorySource, ReplicaSource, Source
 from pullpush.protocol.store import Store
 
 _SCRUB_IDLE_FACTOR = 19  # Scrubbing takes a twentieth of the time.
+_REPAIR_IDLE_SECONDS = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -55,18 +56,36 @@ class RepairingSource(Source):
         return payload
 
     async def scrub(self, slicing: Slicing, last_round: int) -> str | None:
-        """Reads, and so repairs, every file up to `last_round`. Returns what could not be repaired."""
+        """Verifies and repairs every file from `last_round` back. Returns what could not be repaired.
+
+        The newest rounds go first, since they are on the fewest replicas and a restart begins a new pass.
+        """
         problem = None
-        for round_number in range(last_round + 1):
-            started = time.monotonic()
+        for round_number in range(last_round, -1, -1):
             try:
-                commit = (await self.read_record(round_number)).commit
-                if round_number:
-                    await self.read_aggregate(slicing, commit)
-                for index in slicing.list_stored_parts(round_number):
-                    await self.read_snapshot_part(commit, index)
-            except (OSError, *TRANSIENT_ERRORS) as error:
-                problem = f"round {round_number} is damaged and could not be repaired: {error}"
-                _logger.error("%s", problem)
-            await asyncio.sleep(min(_SCRUB_IDLE_FACTOR * (time.monotonic() - started), 5))
+                idle_seconds = _SCRUB_IDLE_FACTOR * await asyncio.to_thread(self._verify_round, slicing, round_number)
+            except IntegrityError:
+                idle_seconds = _REPAIR_IDLE_SECONDS
+                try:
+                    await self._repair_round(slicing, round_number)
+                except (OSError, *TRANSIENT_ERRORS) as error:
+                    problem = f"round {round_number} is damaged and could not be repaired: {error}"
+                    _logger.error("%s", problem)
+            await asyncio.sleep(min(idle_seconds, 5))
         return problem
+
+    def _verify_round(self, slicing: Slicing, round_number: int) -> float:
+        """Returns the seconds that the reads took, which leaves out any wait for a busy event loop."""
+        started_at, commit = time.monotonic(), self._store.read_record(round_number).commit
+        for index in slicing.indices if round_number else ():
+            self._store.read_aggregate(slicing, commit, index)
+        for index in slicing.list_stored_parts(round_number):
+            self._store.read_snapshot_part(commit, index)
+        return time.monotonic() - started_at
+
+    async def _repair_round(self, slicing: Slicing, round_number: int) -> None:
+        commit = (await self.read_record(round_number)).commit
+        if round_number:
+            await self.read_aggregate(slicing, commit)
+        for index in slicing.list_stored_parts(round_number):
+            await self.read_snapshot_part(commit, index)
