@@ -120,7 +120,7 @@ class EtcdMember:
             try:
                 with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
                     self.config = Config.load(self.config.path)
-                if peer := self._wait_for_election():
+                if peer := self._wait_for_election() if self._has_data() else self._find_quorum_peer():
                     return _get_bootstrap_flags(self._add_as_learner(peer), "existing")
                 if self._has_data():
                     return []  # While the others have no quorum, this disk may be the only way to get one.
@@ -156,13 +156,13 @@ class EtcdMember:
         return self._gateway.find_quorum_member(self._list_peers())
 
     def _wait_for_election(self) -> ServerSpec | None:
-        """Returns a peer with a quorum. Peers that are enough for one first get the time to elect a leader."""
+        """Returns a peer with a quorum, if enough peers are up to elect a leader and soon do."""
         peers, deadline = self._list_peers(), time.monotonic() + _ELECTION_SECONDS
-        while not (peer := self._find_quorum_peer()) and time.monotonic() < deadline:
-            if 2 * sum(map(self._gateway.is_listening, peers)) <= len(peers) + 1:
-                break
+        while 2 * sum(map(self._gateway.is_listening, peers)) > len(peers) + 1 and time.monotonic() < deadline:
+            if peer := self._find_quorum_peer():
+                return peer
             time.sleep(_POLL_SECONDS)
-        return peer
+        return None
 
     def _add_as_learner(self, peer: ServerSpec) -> dict[str, str]:
         """Replaces this member's old id and data with a learner's. Returns the peer URL of every member by name."""
@@ -231,6 +231,7 @@ class EtcdMember:
             *_TIMING_FLAGS,
             "--auto-compaction-mode=revision",
             "--auto-compaction-retention=1000",
+            "--snapshot-count=5000",  # The log since the last snapshot stays in memory, by default 100,000 entries.
             # The check refuses a learner while any other member is down, though a learner never counts for a quorum.
             "--strict-reconfig-check=false",
             "--logger=zap",
@@ -240,8 +241,9 @@ class EtcdMember:
 
     @staticmethod
     def _build_environment() -> dict[str, str]:
-        # Peers are authenticated by their certificates; behind NAT or on a second interface their addresses differ.
         inherited = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        inherited.setdefault("GOGC", "25")  # The default lets the heap reach twice its live size.
+        # Peers are authenticated by their certificates; behind NAT or on a second interface their addresses differ.
         return inherited | {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true", "NO_PROXY": "*"}
 
 

@@ -1,6 +1,7 @@
 """Runs one server as the whole of a process."""
 
 import asyncio
+import gc
 import json
 import logging
 import resource
@@ -41,6 +42,8 @@ def run_server(config: Config, name: str) -> None:
     _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
+    # Full collections wait for a quarter more objects, so without this the cycles of closed connections pile up.
+    gc.freeze()
 
     async def serve() -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
