@@ -26,15 +26,27 @@ path, since it may have voted before it lost its disk; so a local cluster is rea
 
 ## Old and damaged disks
 
-etcd 3.4.23 panics on an old disk ("tocommit ... is out of range"), and exits on a damaged write-ahead log or a removed
-id. Matching those texts would tie the wrapper to one release. It treats any exit that no signal caused as a bad disk,
-under three conditions: the ports are free, 256 MiB are free, and the others have a quorum. Without the last, the damaged
-disk might be the only way back to one. The directory is renamed, never deleted.
+etcd 3.4.23 panics on an old disk ("tocommit ... is out of range"), but only if its leader remembers what the member had
+acknowledged. After a change of leader it accepts the disk, and the member votes before it has caught up.
 
-Not covered: if the leader changed while the member was away, etcd accepts an old disk without a panic, and the member
-may vote before it has caught up. Rejoining as a learner on every restart would close that gap while the others have a
-quorum, but would leave a directory behind each time and would not help in the case that matters, when they have none.
-A rolled-back log is instead caught by the new leader, which compares etcd's head with the replicas' records.
+| Option | Verdict |
+|---|---|
+| Treat an exit of etcd as a bad disk | The first version. It misses the change of leader. |
+| Compare the member's last index with the leader's | A current disk is behind too, and a new leader does not know by how much it may be. |
+| Rejoin as a learner at every start at which the others have a quorum | Chosen. It needs no diagnosis, and covers damaged disks too. |
+
+- A member that was etcd's leader restarts faster than the others elect, and would have seen no quorum in exactly the case
+  to be fixed. So it waits up to 5 s while enough peers accept connections. Asking for a quorum before counting them made a
+  restart of all three take 4.1 s instead of 1.2 s, because a member without a quorum holds the request for the whole timeout.
+- One renamed directory is kept, not one per restart.
+- etcd allows one learner, so a member checks for another before it removes its own id.
+- Without a quorum the member starts from its disk, which may be the only way back to one. If etcd rejects the disk, the
+  wrapper used to exit and rely on the supervisor; it now retries by itself.
+
+The costs: between the removal and the promotion, about a second, two voters remain, and if one of them is lost then, the
+third member cannot stand in. And a member that starts while the others have no quorum, or is cut off from them, still
+votes with whatever disk it has. A rolled-back log is then caught by the new leader, which compares etcd's head with the
+replicas' records.
 
 ## A majority of disks lost
 
@@ -55,4 +67,4 @@ Measured on one machine, once: a cluster of one grew to three voters 0.5 s after
 - `--log-level=error`: at `warn`, rejected probes and slow-request notices drowned the other servers' lines.
 
 Only etcd 3.4.23 was tested.
-`tests/cli/test_etcd_member.py` covers each kind of disk and the reset, but not a restarting replica.
+`tests/cli/test_etcd_member.py` covers each kind of disk and the reset.

@@ -40,7 +40,8 @@ The disk parser and the replay reproduced every model hash at the first try, whi
 
 ## Bugs found
 
-Each has a test in `tests/faults/test_regressions.py`, except 6, 7 and 13, which the benchmarks show.
+Each has a test in `tests/faults/test_regressions.py`, except 6, 7, 13 and 20, which the benchmarks show, and 17 to 19,
+whose tests are in `tests/cli/` and `tests/server/`.
 
 | | Found by | Symptom | Cause |
 |---|---|---|---|
@@ -58,6 +59,12 @@ Each has a test in `tests/faults/test_regressions.py`, except 6, 7 and 13, which
 | 12 | Code review | A worker with NaN in one slice waited instead of starting again. | A later slice's reply replaced the refusal. |
 | 13 | Long suite, seed 114 | After a reset of etcd, one empty member started the original cluster again and never joined the new one. | Likely: replicas that had not yet loaded their disks reported no head, which it took for a new run. |
 | 14 | The test for 9, intermittently | Restarted workers were given round 3 after round 6. | The wait for every replica accepted the answer of one that had not yet loaded its disk. With that load delayed by 3 s, the test failed 2 of 2 times before the fix and passed 2 of 2 after it. |
+| 15 | The review below | A worker paused across a snapshot and a change of leader was told `unknown`, though its update was in the model. | A new leader read nonces only back to the snapshot. Records now carry those of absent workers. |
+| 16 | Code review | With one hung worker, a takeover added a whole round. | The new leader started the deadline again; see [failover.md](failover.md). |
+| 17 | Code review | An etcd member with an old disk could vote. | See [etcd-membership.md](etcd-membership.md). |
+| 18 | The new test for slow readers | Each truncated upload pinned its buffer. | See [server-memory.md](server-memory.md). |
+| 19 | Fuzzing | Each malformed report of a worker logged a traceback. | It was caught outside the task that raised it. |
+| 20 | Long suite, seed 118, on overloaded cores | A deleted aggregate was still missing after 145 s. | The scrub paused for 19 times each read's wall time, waits for the event loop included, and began at round 0 after every restart. |
 
 Random faults found what needs one fault and unlucky timing (1, 5, 6, 13). They never found a fork, which needs three
 losses in a particular order; those came from reading, and the checker then confirmed them without any change.
@@ -74,3 +81,28 @@ losses in a particular order; those came from reading, and the checker then conf
   shared, and the sender was not identified.
 - The point after a worker's upload was first named `delivered`, but is reached only after the commit. A test that
   relied on the name passed on the buggy code.
+
+## Review of three relaxations
+
+The suite's author had loosened it in three places. A second reader, who wrote neither the suite nor the servers, judged
+each against what it replaced. None was as strict. All three are undone, and the system is changed instead.
+
+| Relaxation | What it let through | Change |
+|---|---|---|
+| The harness restarted an etcd member that exited on a broken or old disk (43b14f7, 5453e0b). | Any number of exits, for any cause, unrecorded, also while the others had a quorum. | The member no longer exits. Every exit of a server is a violation, now also with code 0. |
+| An outcome of `unknown` was not checked (09eecd2). | A worker that always answered `unknown` passed. Nothing checked the documented condition. | Bug 15. The outcome no longer exists. |
+| The state `starting` counted as naming an outage (8531b69). | A run that had lost its storage majority called itself `starting`, which the operations guide does not list as an outage. | A leader that cannot recover reports `paused`. |
+
+The tests for 14, 15, 16, the state `paused` and the slow reader were each seen to fail with their fix removed. Three tests
+in `tests/cli/test_etcd_member.py` asserted the old behavior and were replaced: an intact member now keeps its id only
+without a quorum, an old disk must never vote (before: etcd must panic), and a damaged member waits (before: it exits).
+
+## Gaps found in the same review
+
+| Gap | Now |
+|---|---|
+| Hostile workers were tested only against an idle run, and that they cannot stretch rounds only on the state machine. | Thirteen kinds of fault, under load and with the checker. They follow a seed's other faults, so old seeds keep their schedules. |
+| No test of `truncated`, `duplicate`, `superseded`, `busy` or `unknown-worker` against a server. | Tested. |
+| No fuzzing of requests, reports, aggregates, snapshots or timings. | Fuzzed. |
+| No property test of the commit log. | Both logs are run against a model. |
+| Full disks and clock jumps were only simulated, and never reached etcd or TLS. | Injected on separate machines. |

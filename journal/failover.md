@@ -1,0 +1,57 @@
+# How long a lost leader or a cut link costs
+
+## Problem
+
+Losing a process or a site may add 10 s to a round, and should add 5 s. On a machine overloaded fourfold, one lost leader
+added 10.6 s. On an idle one, three kinds of loss exceeded 5 s or came close:
+
+- A killed leader cost the rest of its 2 s lease, although its peers' connections were refused at once.
+- When a site held both leaders, etcd first elected its own (1 to 2 s) and then extended every lease to 3 s.
+- A cut link between two aggregators was found only by TCP's 6 s timeout, since both still answered the leader.
+
+A fourth came from reading the code, because the suite's rounds last 0.4 s. A new leader started the open round's deadline
+again. With one hung worker and rounds of a minute, a takeover added a minute.
+
+## Options for the takeover
+
+| Option | Verdict |
+|---|---|
+| A shorter lease | etcd's minimum is 1.5 election timeouts, and a loaded leader would lose it more often. |
+| A heartbeat key in etcd, timed by the standbys | Free of the extension, but each beat is a log entry that etcd keeps in memory, and it stops during etcd's election. |
+| A standby that cannot reach the leader takes over | With one cut link, the two would depose each other in turn. |
+| The same, once a majority of coordinators agree | Chosen (`server/peer_watch.py`). |
+
+The silence that counts is as long as the lease, so a stalled leader is deposed no sooner than before. Safety never depended
+on the lease: the takeover is a compare-and-swap on the leader's key, which ends the old epoch. The lease remains for a
+leader that cannot reach etcd, and for when only two coordinators are left.
+
+## The other two changes
+
+- **Exchange timeout.** An attempt whose exchange takes 2.5 s plus thrice the usual time is abandoned, and the owners move to
+  the leader's site. While they are there no timeout applies, so a slow network loses one attempt in 300 s at most. A lost
+  aggregator used to move the owners too, for no gain; now only a late or a repeated failure does.
+- **Inherited deadline.** The deadline is 1.03 times the median worker's time, so once more than half have delivered it is
+  nearly over, whenever the round began. A new leader then allows 3% more and 1.5 s to resend. Wall clocks would have
+  been simpler, but after a restart of the whole run they would end the first round at once.
+
+## Measurements
+
+Seconds added to the slowest round, as median and maximum. One idle 32-core machine, seeds 300 to 341, the two commits
+run alternately. Each row is moved by one change only.
+
+| Fault | Change | Count | Before (a86be27) | After (caf6da4) |
+|---|---|--:|--:|--:|
+| Leader killed, at random or at a point before the log has the round | Takeover | 26 | 2.4, 3.3 | 0.5, 1.0 |
+| Leader paused at random | | 9 | 2.1, 2.7 | 2.4, 2.5 |
+| A site paused | Takeover | 7 | 3.4, 5.5 | 3.3, 3.8 |
+| One link cut | Exchange timeout | 9 | 3.2, 8.5 | 3.1, 3.3 |
+| A site behind 8 Mbit/s and a 300 ms queue | Exchange timeout | 9 | 1.1, 5.6 | 2.4, 6.7 |
+
+The last row is the price: a link that suddenly slows looks like a cut, and the first attempt is wasted.
+
+## What failed
+
+- The first timeout used `asyncio.wait_for`. In Python 3.11 it swallows a cancellation that arrives as its argument
+  completes. The watcher then outlived its attempt, and the leader waited for it forever. A new regression test hung in its
+  sixth round. `asyncio.timeout` has no such race.
+- Why the successor stalled for 2 s in the 10.6 s case was not found; its logs were gone. A stall that long still deposes a leader.
