@@ -43,7 +43,7 @@ acknowledged. After a change of leader it accepts the disk, and the member votes
 - Without a quorum the member starts from its disk, which may be the only way back to one. If etcd rejects the disk, the
   wrapper used to exit and rely on the supervisor; it now retries by itself.
 
-The costs: between the removal and the promotion, about a second, two voters remain, and if one of them is lost then, the
+The costs: between the removal and the promotion (8 s once, through a snapshot on busy cores), two voters remain, and if one of them is lost then, the
 third member cannot stand in. And a member that starts while the others have no quorum, or is cut off from them, still
 votes with whatever disk it has. A rolled-back log is then caught by the new leader, which compares etcd's head with the
 replicas' records.

@@ -37,13 +37,13 @@ leader that cannot reach etcd, and for when only two coordinators are left.
 ## Measurements
 
 Seconds added to the slowest round, as median and maximum. One idle 32-core machine, seeds 300 to 341, the two commits
-run alternately. Each row is moved by one change only.
+run alternately. The changes were not measured apart; each row names the one that acts on it.
 
 | Fault | Change | Count | Before (a86be27) | After (caf6da4) |
 |---|---|--:|--:|--:|
 | Leader killed, at random or at a point before the log has the round | Takeover | 26 | 2.4, 3.3 | 0.5, 1.0 |
 | Leader paused at random | | 9 | 2.1, 2.7 | 2.4, 2.5 |
-| A site paused | Takeover | 7 | 3.4, 5.5 | 3.3, 3.8 |
+| A site paused | Takeover | 7 | 3.6, 5.5 | 3.3, 3.8 |
 | One link cut | Exchange timeout | 9 | 3.2, 8.5 | 3.1, 3.3 |
 | A site behind 8 Mbit/s and a 300 ms queue | Exchange timeout | 9 | 1.1, 5.6 | 2.4, 6.7 |
 
