@@ -8,9 +8,10 @@ from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
 from pullpush.server.reduction import Reduction
-from tests.server.builders import create_config, create_slicing
+from tests.server.builders import SPECS, create_config, create_slicing
 
 LARGE_SPECS = (TensorSpec("large", "float32", (300_000,)), TensorSpec("small", "float32", (10,)))
+LARGE_BUFFER_SPECS = (*SPECS, TensorSpec("table", "float32", (10_000,), "buffer"))
 
 
 def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
@@ -59,7 +60,7 @@ def test_coordinate_wise_rules_are_exact(rule):
 
 @pytest.mark.parametrize(("worker_count", "rank_tolerance"), [(4, 0), (64, 0), (65, 4), (256, 8), (1000, 32)])
 def test_buffers_get_a_sent_value_near_the_median_with_attackers_in_one_site(worker_count, rank_tolerance):
-    slicing, generator = create_slicing(), np.random.default_rng(worker_count)
+    slicing, generator = create_slicing(LARGE_BUFFER_SPECS), np.random.default_rng(worker_count)
     layout, payloads = slicing.layout, np.zeros((worker_count, slicing.layout.buffer_size), np.uint8)
     columns = {}
     for spec in layout.get_specs("buffer"):
@@ -73,3 +74,13 @@ def test_buffers_get_a_sent_value_near_the_median_with_attackers_in_one_site(wor
     for spec, values in columns.items():
         nearby = values[middle - rank_tolerance : middle + rank_tolerance + 1]
         assert (nearby == layout.get_view(spec, result).reshape(-1)).any(axis=0).all()
+
+
+@pytest.mark.parametrize("rule", ["spectral", "median"])
+def test_aggregator_without_contributions_has_an_empty_site_sum(rule):
+    config, slicing = create_config(algorithm=AlgorithmSettings(rule=rule)), create_slicing()
+    for index in slicing.indices:
+        fields = {"round": 1, "attempt": "a", "owner": "own", "sources": ["other"], "tokens": [], "weights": b""}
+        reduction = Reduction(config, slicing, ReducePlan(slice_index=index, contributor_count=9, **fields), [])
+        numbers = range(len(reduction.split_site_sum(reduction.site_sum_size)))
+        assert reduction.site_sum_size == sum(len(reduction.sum_segment("own", number)) for number in numbers) == 0

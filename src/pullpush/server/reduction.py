@@ -1,7 +1,5 @@
 """An aggregator's arithmetic for one slice of one attempt. Results depend only on the plan and the payloads."""
 
-from collections.abc import Callable
-
 import numpy as np
 
 from pullpush.algorithm.codec import (
@@ -22,7 +20,7 @@ from pullpush.protocol.model_state import Slicing
 MAX_BUFFER_ROWS = 64
 """Buffers get an exact median up to this many workers. Beyond it, the sites send about this many order statistics."""
 _RANK_BLOCKS = 32
-_BUFFER_CHUNK_BYTES = 2**15
+_BUFFER_SEGMENT_BYTES = 2**14
 
 
 def get_site_sum_size(config: Config, slicing: Slicing, plan: ReducePlan) -> int:
@@ -42,7 +40,7 @@ def _get_buffer_stride(plan: ReducePlan) -> int:
 class Reduction:
     """Each source reduces the contributions that it holds to a site sum; the owner combines the site sums.
 
-    Both steps work on independent segments, in any thread. The buffers are one segment.
+    Both steps work on independent segments, in any thread.
     """
 
     def __init__(self, config: Config, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]) -> None:
@@ -53,7 +51,12 @@ class Reduction:
         self.summing_sources = plan.sources if self.is_buffer or not self._settings.is_coordinate_wise else []
         """The sources whose site sums the owner needs, in summation order."""
         if self.is_buffer:
-            self.segment_sizes = [slicing.layout.buffer_size]
+            self._buffer_segments = [
+                (dtype, slice(first, min(first + _BUFFER_SEGMENT_BYTES, span.stop)))
+                for dtype, span in slicing.layout.buffer_runs
+                for first in range(span.start, span.stop, _BUFFER_SEGMENT_BYTES)
+            ]
+            self.segment_sizes = [span.stop - span.start for _, span in self._buffer_segments]
             return
         self._segments = list_segments(slicing.get_value_count(plan.slice_index))
         self.segment_sizes = self._list_sizes(self._settings.download_bits)
@@ -62,14 +65,15 @@ class Reduction:
     def split_site_sum(self, size: int) -> list[int]:
         """Returns the bytes in each segment of a site sum of `size` bytes."""
         if self.is_buffer:
-            return [size]
+            return [size // self._slicing.layout.buffer_size * row_size for row_size in self.segment_sizes]
         return self._list_sizes(self._settings.site_sum_bits) if size else []
 
     def sum_segment(self, name: str, number: int) -> Bytes:
         """Returns one segment of the site sum of aggregator `name`."""
         if self.is_buffer:
-            stride = _get_buffer_stride(self.plan)
-            return self._reduce_buffers(self._payloads, lambda rows: select_order_statistics(rows, stride))
+            dtype, span = self._buffer_segments[number]
+            rows = np.array([payload[span] for payload in self._payloads], np.uint8).reshape(-1, span.stop - span.start)
+            return _to_bytes(select_order_statistics(rows.view(dtype), _get_buffer_stride(self.plan)))
         blocks = self._segments[number]
         tensors = self._slicing.layout.block_tensors[self._slicing.block_ranges[self.plan.slice_index]]
         tensor_weights = np.frombuffer(self.plan.weights, np.float32).reshape(len(self._payloads), -1)
@@ -80,8 +84,8 @@ class Reduction:
     def combine_segment(self, number: int, site_segments: list[Bytes]) -> Bytes:
         """Returns one segment of the aggregate, given that segment of each of `summing_sources`."""
         if self.is_buffer:
-            rows = [row for segment in site_segments for row in segment.reshape(-1, self._slicing.layout.buffer_size)]
-            return self._reduce_buffers(rows, lambda rows: aggregate_buffer(rows)[None])
+            rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[number])
+            return _to_bytes(aggregate_buffer(rows.view(self._buffer_segments[number][0])))
         blocks = self._segments[number]
         total = _allocate_values(blocks)
         if self._settings.is_coordinate_wise:
@@ -119,14 +123,9 @@ class Reduction:
         seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
         return encode(values, bits, dither_seed=seed)
 
-    def _reduce_buffers(self, rows: list[Bytes], reduce: Callable[[Array], Array]) -> Bytes:
-        """Applies `reduce` to the columns of each dtype, a few at a time. Returns its rows, concatenated."""
-        parts = []
-        for dtype, span in self._slicing.layout.buffer_runs:
-            for first in range(span.start, span.stop, _BUFFER_CHUNK_BYTES):
-                columns = np.stack([row[first : min(first + _BUFFER_CHUNK_BYTES, span.stop)] for row in rows])
-                parts.append(np.ascontiguousarray(reduce(columns.view(dtype))).view(np.uint8))
-        return np.concatenate(parts, axis=1).reshape(-1)
+
+def _to_bytes(values: Array) -> Bytes:
+    return np.ascontiguousarray(values).reshape(-1).view(np.uint8)
 
 
 def _count_values(blocks: slice) -> int:

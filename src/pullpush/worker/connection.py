@@ -23,8 +23,8 @@ from pullpush.protocol.records import Commit
 from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, Transport
 
-MAX_TRANSFER_COUNT = 4
-"""In each direction. With fewer than all, slices finish in turn, and applying one overlaps downloading the next."""
+MAX_TRANSFER_COUNT = 2
+"""In each direction. Few flows keep queues short, and applying one slice overlaps downloading the next."""
 DOWNLOAD_IDLE_SECONDS = 30.0
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _WARNING_SECONDS = 30.0
