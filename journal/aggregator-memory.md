@@ -1,0 +1,47 @@
+# Aggregator memory
+
+## Problem
+
+An aggregator should stay under 1.5x the encoded bytes that it holds plus 200 MB: 356 MB in the reference benchmark, where
+it holds 104 MB. The first version took 640 to 710 MB, and tag `baseline` 400 to 620 MB.
+
+Before any connection the process has 172 MB: 50 for Python, NumPy and aiohttp, and 112 for Numba, of which 73 are mapped
+files of LLVM. Loading cached kernels costs as much as importing Numba, and `malloc_trim` returns 0.6 MB. That leaves 80 MB
+for everything but the payloads.
+
+The rest was the TLS layer. Per connection, uvloop keeps a 256 KiB read buffer and two memory BIOs that never shrink, each
+4/3 of the most that it ever held. Flow-control limits do not bound the first two, since the read size is a compile-time
+constant. 140 connections took about 170 MB.
+
+## Options
+
+One machine, 64 workers with 3.1M parameters and one aggregator, which then holds as much as in the reference. One run
+each; repeats differ by about 10 MB.
+
+| Setting | Peak, MB |
+|---|--:|
+| uvloop's TLS, 256 KiB chunks | 488 |
+| 64 KiB chunks | 446 |
+| 64 KiB chunks, one malloc arena | 398 |
+| 128 KiB chunks, 64 KiB flow-control limits, 6 threads (tag `baseline`) | 421 to 438 |
+| asyncio's TLS on uvloop's sockets, 64 KiB writes: reads of 128 KiB | 391 |
+| The same, reads of 64 KiB (chosen) | 375 |
+| The same, reads and writes of 32 KiB | 364 |
+| 64 KiB, one connection per worker, and sums by segment | 336 |
+| The same over 25 rounds in place of 5 | 345 |
+| The same with one malloc arena (chosen) | 327 |
+
+The aggregator's CPU time was 10.6 to 11.0 s for each TLS setting and for uvloop's, so the Python layer costs nothing
+measurable: the time is in OpenSSL and the kernel. asyncio's `SSLProtocol` is not a documented class, but its constructor
+and `max_size` are the same in Python 3.11 and 3.13, and the server tests pass on both.
+
+Considered and not built:
+
+- **Reading straight into the payload** with a BufferedProtocol. It would bypass aiohttp's parser and save a copy that is
+  1% of the profile, but not the BIOs, which are the memory.
+- **An own transport on `ssl.SSLSocket`**, which has no BIOs: about 50 KB per connection, for some 130 lines of plumbing.
+- **Admitting only a few uploads at a time.** Every connection still gets its turn, and keeps its buffers afterwards.
+- **Dropping LLVM's pages with `madvise`.** It lowers the figure and frees nothing that the kernel could not reclaim.
+
+The buffers' median also stacked all rows and sorted a transposed copy, three times the 13 MB held. It now takes 32 KiB of
+columns at a time.
