@@ -10,7 +10,7 @@ with the task's options, and copy the directory to every host. Then start `worke
 """
 
 import argparse
-import multiprocessing
+import multiprocessing.connection
 import shutil
 import statistics
 import sys
@@ -130,21 +130,23 @@ def run_worker(config, job, data, index):
         record_commit(recorder, worker.array_worker.verified_commit)
 
 
-def start_workers(config, job, data, host):
+def run_workers(config, job, data, host):
+    """Exits at the first failure, since the run could otherwise wait for its quorum without end."""
     hosts = [group.host for group in config.document.workers for _ in range(group.count)]
     context = multiprocessing.get_context("fork")
-    arguments = [(config, job, data, index) for index, each in enumerate(hosts) if each == host]
-    processes = [context.Process(target=run_worker, args=each, daemon=True) for each in arguments]
+    processes = [
+        context.Process(target=run_worker, name=f"worker {index}", args=(config, job, data, index), daemon=True)
+        for index, each in enumerate(hosts)
+        if each == host
+    ]
+    if not processes:
+        sys.exit(f"{config.path} has no workers on --host {host}")
     for process in processes:
         process.start()
-    return processes
-
-
-def join_workers(processes):
-    for process in processes:
-        process.join()
-    if failed_count := sum(process.exitcode != 0 for process in processes):
-        sys.exit(f"{failed_count} of {len(processes)} workers failed")
+    while processes := [each for each in processes if each.exitcode != 0]:
+        if failed := [each for each in processes if each.exitcode]:
+            sys.exit(f"{failed[0].name} exited with {failed[0].exitcode}")
+        multiprocessing.connection.wait([each.sentinel for each in processes])
 
 
 def prepare_run(options):
@@ -164,7 +166,7 @@ def prepare_run(options):
 def report_run(config, job, data):
     """Waits for the run to end, and verifies its chain. Prints the accuracy at each tenth, and then the figures."""
     figures, model = summarize(config, first_round=0), data.task.create_model()
-    del figures["round_seconds"]
+    figures = {name: value for name, value in figures.items() if not isinstance(value, list)}
     with pullpush.Client(config.path, timeout_seconds=120) as client:
         records = list(client.verify())
         for number in sorted({-(-tenth * config.run.rounds // 10) for tenth in range(1, 11)}):
@@ -200,9 +202,8 @@ def run_local(options):
             prepare_run(options)
             run = load_run(options)
             cluster.start()
-            workers = start_workers(*run, options.host)
+            run_workers(*run, options.host)
             report_run(*run)
-            join_workers(workers)
         check_history(options)
 
 
@@ -210,7 +211,7 @@ def main():
     commands = {
         "local": run_local,
         "prepare": prepare_run,
-        "workers": lambda options: join_workers(start_workers(*load_run(options), options.host)),
+        "workers": lambda options: run_workers(*load_run(options), options.host),
         "report": lambda options: report_run(*load_run(options)),
         "check": check_history,
     }

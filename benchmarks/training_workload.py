@@ -21,7 +21,6 @@ class TrainingData:
         self.task = create_task(name, **fleet)
         self.problem = create_problem(Scenario(task=name, **fleet))
         self.slowdown_indices = self.problem.get_slowdown_indices(seed)
-        self.class_counts = self.problem.count_classes()
         prepare_for_fork(self.task)
 
     def iterate_batches(self, index):

@@ -30,3 +30,7 @@ def test_model_learns_under_attack_and_check_detects_a_fork(tmp_path):
     result = run_benchmark("check", "--directory", tmp_path)
     assert result.returncode == 1
     assert "round 4 has 2 models" in result.stderr
+
+    result = run_benchmark("workers", "--directory", tmp_path, "--host", "absent")
+    assert result.returncode == 1
+    assert "has no workers on --host absent" in result.stderr

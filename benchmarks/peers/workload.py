@@ -47,9 +47,8 @@ class Trainer:
         self._optimizer = data.task.create_optimizer(self._model)
         self._criterion = torch.nn.CrossEntropyLoss()
         if options.adjusted_loss:
-            self._criterion = AdjustedLoss(
-                self._criterion, data.class_counts[index], data.task.get_reference_prior(index)
-            )
+            class_counts = np.bincount(data.problem.shards[index][1], minlength=data.task.class_count)
+            self._criterion = AdjustedLoss(self._criterion, class_counts, data.task.get_reference_prior(index))
 
     def iterate_steps(self, round_number, weights):
         """Takes one optimizer step per iteration, starting from `weights`."""
