@@ -1,8 +1,8 @@
 # Benchmarking the peers fairly
 
 A speed claim against Flower, hivemind and gloo is worth only as much as their tuning. `benchmarks/peers` gives each
-its best setting that we could find. Figures here were measured on one heavily loaded machine, over loopback, on 4
-cores, in one run each, unless marked computed. They chose settings; they do not rank the systems on a real network.
+its best setting that we could find. Up to "On real machines", figures were measured on one heavily loaded machine, over
+loopback, on 4 cores, in one run each, unless marked computed. They chose settings; they do not rank the systems.
 
 ## One workload, one check
 
@@ -67,3 +67,60 @@ fp16 45.5%, and with 8 bits 39.5% and 39.6% (two runs).
   import, so each now resets them. No run has stopped since, in more than 100 rounds, but the cause is not proven.
 - Flower's server peaked at 5.9 GB with 8 x 25M, and at 18.4 GB with 32 in the earlier probe. A 32 GiB host therefore
   holds about 48 workers, and 256 would need about 140 GB (computed).
+
+## On real machines
+
+One run each, on the network of docs/peers.md.
+
+### hivemind at 256 workers: the stall was ours
+
+The first attempt gave no round in 240 s. The guess was matchmaking: 256 peers poll one DHT key, and a group that is not
+full after 15 s starts again. That was wrong. With debug logs, the group of 256 formed within seconds, and the all-reduce
+then stopped with every CPU idle. The logs showed three causes:
+
+| Cause | Whose | Change |
+|---|---|---|
+| All peers open their streams at one instant. The daemon hands each to Python over a Unix socket with a backlog of 100, and resets the rest (over 450 resets on one host). | hivemind's, with asyncio's default | A backlog of 4,096 |
+| `conn_manager=False`, meant to keep connections open, left libp2p's own manager closing them. hivemind's default allows 512. | The harness's | The default |
+| No `next_chunk_timeout`, so a peer waits for a lost stream without end. | The harness's; it is hivemind's default | `--chunk-timeout-seconds` |
+
+The first two were changed together, so their separate gains are unknown. A few streams are still lost in every round, for
+a reason that was not found, and the round then lasts as long as the timeout:
+
+| Chunk timeout, s | Rounds, s | Workers with a wrong average, of 256 | RMS error (8 bits alone: 2%) |
+|--:|---|---|---|
+| 60 | 78.4 | 25 | 5% |
+| 12 | 30.8, 30.1, 29.3 | 14, 21, 7 | 3-5% |
+| 5 | 28.4, 19.8, 23.6 | 140, 139, 51 | 7-12% |
+
+At 5 s it cuts off streams that would have arrived. The manual shows both, since the faster one is the stronger rival.
+
+### The flat ring
+
+The computed 41 s was right: the all-reduce took 43 s for 50 MB, and the start-up, which includes one of 1,024 values,
+took 48 s against 5-12 s for the other systems. The hierarchy takes 3.4 s, so it is the peer to beat.
+
+### Flower
+
+60 workers fill 30 GB of the server's 34, so the factor of 10 cannot be shown at 25M parameters on these machines. Fewer
+server threads or swap would admit more workers, but both slow Flower down, so neither was used. Instead, the model and
+the compute time were both cut to 16%, which keeps their ratio and lets 256 workers fit. That works against pullpush,
+whose round has about 1 s of fixed latency.
+
+### Time to accuracy
+
+The job had to be short, since one Flower round costs 73 s. The first plan gave the peers the 40-round baseline above,
+but a momentum of 0.9 is wrong for 10 rounds, and would have flattered pullpush by two rounds or more. Final accuracy,
+simulated, 48 workers, 10 rounds, seed 0, before the adjusted loss had its margin:
+
+| Outer rate, momentum | Inner rate 0.01 | 0.02 | 0.04 | 0.06 |
+|---|--:|--:|--:|--:|
+| 1, 0 (FedAvg) | 51.7 | 58.6 | 62.4 | |
+| 1.3, 0.9 | 65.6 | 68.1 | 69.5 | |
+| 1.3, 0.7 | 68.7 | 71.6 | 73.3 | 72.0 |
+| 1.6, 0.6 | | | 74.4 | |
+| 2, 0.7 | 70.1 | 72.6 | 73.7 | |
+| 3, 0.5 | 44.5 | 49.9 | 46.9 | |
+| pullpush's defaults | 68.5 | 71.7 | 73.4 | 72.4 |
+
+A tuned peer thus needs as many rounds as pullpush, and time to accuracy in a short job is the ratio of the round times.
