@@ -38,16 +38,16 @@ class Finding(Struct, frozen=True):
     """One line of the result."""
 
     level: Literal["ok", "warning", "error"]
-    topic: Literal["placement", "certificates", "model", "deadline", "reachability", "link", "disk"]
+    topic: Literal["placement", "certificates", "model", "deadline", "reachability", "link", "replica", "disk"]
     message: str
 
 
 def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
-    """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to answer."""
+    """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to be ready."""
     with Client(config.path, timeout_seconds=0) as client:
         tensors, specs = load_model(config.resolve_path(config.run.initial_model))
         layout, deadline = Layout(specs or describe_arrays(tensors)), time.monotonic() + wait_seconds
-        while (survey := asyncio.run(survey_servers(config))).problems and time.monotonic() < deadline:
+        while not (survey := asyncio.run(survey_servers(config))).is_ready and time.monotonic() < deadline:
             time.sleep(1)
         heads = [status.head for status in survey.replicas.values() if status.head]
         head, now = max(heads, key=lambda record: record.round, default=None), datetime.now(UTC)
@@ -151,7 +151,7 @@ def check_disks(config: Config, layout: Layout, statuses: Mapping[str, ReplicaSt
         required_bytes[host] += estimate_replica_bytes(config, layout, first_round)
         free_bytes[host] = status.free_bytes
         if status.problem:
-            yield Finding("warning", "disk", f"{name}: {status.problem}")
+            yield Finding("warning", "replica", f"{name}: {status.problem}")
     for host, size in required_bytes.items():
         free = free_bytes[host]
         message = f"{host} has {free / 1e9:,.2f} GB free, and the remaining rounds need {size / 1e9:,.2f} GB"

@@ -24,6 +24,11 @@ class Survey:
     clock_offsets: dict[str, float] = field(default_factory=dict)
     """Seconds by which a coordinator's or an aggregator's clock is ahead of this machine's."""
 
+    @property
+    def is_ready(self) -> bool:
+        """Whether every server answers and every replica has caught up."""
+        return not self.problems and all(status.is_ready for status in self.replicas.values())
+
 
 async def survey_servers(config: Config) -> Survey:
     """Returns within a few seconds, whatever is down."""
