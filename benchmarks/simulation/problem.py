@@ -13,6 +13,7 @@ from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.demo.data import draw_class_priors
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import TASKS, Task, create_task
+from pullpush.server.round_state import DEADLINE_FACTOR
 
 Shard = tuple[Floats, Indices]
 
@@ -38,7 +39,7 @@ class Scenario:
     """Of the adjusted loss; 0 is plain cross-entropy."""
     has_stragglers: bool = True
     """The persistent stragglers are the workers that hold most of the last two classes."""
-    deadline_factor: float = 1.03
+    deadline_factor: float = DEADLINE_FACTOR
     """The deadline, as a multiple of the median worker's time for `local_steps`."""
 
 
@@ -107,7 +108,7 @@ def _create_fashion_problem(scenario: Scenario) -> Problem:
     torch.manual_seed(scenario.seed)
     module = nn.Sequential(nn.Linear(208, 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 10))
     shards = [(inputs[owners == worker], labels[owners == worker]) for worker in range(worker_count)]
-    return Problem(module, shards, sites, held_out, sites[held_out_owners], [np.ones(10)] * worker_count, 0.01, 5e-4)
+    return Problem(module, shards, sites, held_out, sites[held_out_owners], [np.ones(10)] * worker_count, 0.01, 1e-3)
 
 
 def _create_builtin_problem(scenario: Scenario) -> Problem:

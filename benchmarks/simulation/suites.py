@@ -48,17 +48,23 @@ SUITES = {
         _SMALL,
         {"defaults": {}, "4-bit download": {"download_bits": 4}, "float32": {"upload_bits": 32, "download_bits": 32}},
     ),
-    "skew": _vary(_SMALL, {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)}),
+    "skew": _vary(
+        _SMALL, {"baseline": _SMALL_BASELINE} | {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)}
+    ),
     "short": _compare("100 rounds", _SHORT, _MLP_BASELINE)
     | _compare("30 rounds", _SMALL | {"round_count": 30}, _MLP_BASELINE),
     "16-workers": _compare("16 workers", {"worker_count": 16}, _SMALL_BASELINE),
-    "1000-workers": _compare("1,000 workers", {"worker_count": 1000, "round_count": 100}, _create_baseline(0.4, 1e-4)),
+    "1000-workers": _compare("1,000 workers", {"worker_count": 1000}, _create_baseline(0.4, 1e-4)),
     "adamw": _compare(
         "AdamW",
         _SHORT | {"optimizer": "adamw"},
         _create_baseline(0.01, 0.03),
-        {"learning_rate": 0.003, "weight_decay": 0.02},
-    ),
+        {"learning_rate": 0.006, "weight_decay": 0.01},
+    )
+    | {
+        "AdamW, own second moments": _SHORT
+        | {"optimizer": "adamw", "learning_rate": 0.003, "weight_decay": 0.02, "second_moment": "element"}
+    },
     "fashion": _compare("Fashion-MNIST", _SHORT | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
     "push": _vary(_SMALL, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
     "push-iid": _vary(

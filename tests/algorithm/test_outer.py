@@ -31,4 +31,4 @@ def test_defaults_converge_when_workers_reach_the_optimum_in_one_round(round_cou
 
 def test_momentum_is_capped_only_in_short_runs():
     momenta = [get_outer_coefficients(AlgorithmSettings(), 1, count)[1] for count in (1, 25, 100, 2000)]
-    assert momenta == pytest.approx([0, 0.8, 0.9, 0.9])
+    assert momenta == pytest.approx([0, 0.8, 0.85, 0.85])

@@ -125,6 +125,20 @@ def test_bias_of_honest_size_is_found_if_the_model_follows_it():
     assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.9
 
 
+@pytest.mark.parametrize("decoy_count", [0, 3])
+def test_bias_of_honest_size_is_limited_if_no_other_worker_shares_its_direction(decoy_count):
+    """Every class has twice as many holders as a group has members. Decoys send the attackers' direction reversed."""
+    fleet = Fleet(220)
+    directions = fleet.draw(5)
+    biases = np.r_[np.repeat(fleet.draw(1), 20, axis=0), np.repeat(directions, 40, axis=0)]
+    biases[:20] *= 20 / (20 - decoy_count)
+    biases[:decoy_count] *= -1
+    for _ in range(30):
+        sketches = fleet.draw() + 0.15 * biases
+        trust = fleet.weigh(sketches - sketches.mean(axis=0)).trust
+    assert trust[decoy_count:20].mean() < 0.7 and trust[20:].mean() > 0.95
+
+
 def test_decoy_groups_do_not_raise_the_limit():
     fleet = Fleet()
     decoy, shift = fleet.draw(2)

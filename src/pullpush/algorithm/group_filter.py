@@ -7,11 +7,14 @@ have a bias too, so the limits come from the median group. journal/filter.md has
 
 import numpy as np
 
+from pullpush.algorithm.bias_regression import BiasRegression
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
 BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
+RESIDUAL_MARGIN = 0.25
+"""The same for the part of a bias that the other rows do not explain."""
 PROJECTION_LIMIT = 3.5
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 BIAS_CLIP_RANGE = 2.0
@@ -47,17 +50,27 @@ def _find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats,
     return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
-def filter_groups(rows: Floats, displacement_projections: Floats, group_size: int) -> Doubles:
+def _compute_limit(values: Doubles, margin: float) -> tuple[float, float]:
+    """Returns the limit and the median of the groups' `values`. The lower half gives their standard deviation."""
+    low, median = np.maximum(np.quantile(values, [0.16, 0.5]), 0.01)
+    return median + max(margin * median, 2 * (median - low)), median
+
+
+def filter_groups(
+    rows: Floats, displacement_projections: Floats, group_size: int, limits_residuals: bool = False
+) -> Doubles:
     """Returns each row's trust: below 1 for the members of every group of `group_size` rows whose bias exceeds a limit.
 
     `rows` are sums of deviations, in units of the median deviation. `displacement_projections[row, k]` is a row's
     component along displacement k of the model, which has a much lower limit: the other workers resist an honest bias,
     so the model hardly moves along it, while a bias does harm only if the model follows it. Displacement 0 spans
-    the whole run; a bias against it is limited too, since that shrinks the model or holds it back.
+    the whole run; a bias against it is limited too, since that shrinks the model or holds it back. With
+    `limits_residuals`, the part of a bias that the other rows do not explain has a limit too.
     """
     # In a small fleet, the model also follows a single honest worker that holds a class alone.
     projection_limit = PROJECTION_LIMIT * (1 + group_size**-2)
     trust, gram = np.ones(len(rows)), rows @ rows.T
+    regression = BiasRegression(gram) if limits_residuals else None
     gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
     for _ in range(_MAX_PASS_COUNT):
         if len(trust) - trust.sum() > 2 * group_size:
@@ -69,8 +82,11 @@ def filter_groups(rows: Floats, displacement_projections: Floats, group_size: in
         # One of the group_size + 1 largest projections is honest, so this cap keeps attackers from raising the limits.
         cap = np.sort(projections.max(axis=0))[-group_size - 1]
         capped_biases = np.minimum(member_projections, cap).sum(axis=1) / group_size
-        low_bias, median_bias = np.maximum(np.quantile(capped_biases, [0.16, 0.5]), 0.01)
-        bias_ratios = biases / (median_bias + max(BIAS_MARGIN * median_bias, 2 * (median_bias - low_bias)))
+        bias_limit, median_bias = _compute_limit(capped_biases, BIAS_MARGIN)
+        bias_ratios = biases / bias_limit
+        if regression:
+            residuals = regression.compute_residuals(members, trust, group_size)
+            bias_ratios = np.maximum(bias_ratios, residuals / _compute_limit(residuals, RESIDUAL_MARGIN)[0])
         centered = displacement_projections - trust @ displacement_projections / trust.sum()
         components = (members * trust) @ centered / group_size
         typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / np.sqrt(SKETCH_SIZE))

@@ -15,18 +15,18 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # Aggregation
     rule: Rule = "spectral"
     byzantine_fraction: Annotated[float, Meta(ge=0, le=0.25)] = 0.1
-    max_shard_weight: Annotated[float, Meta(ge=1, le=1e6)] = 4.0
+    max_shard_weight: Annotated[float, Meta(ge=1, le=1e6)] = 2.0
     """Limit of a shard's weight, as a multiple of the mean weight, since the attackers may hold the largest shards."""
 
     # Outer step
     outer_rate: Annotated[float, Meta(gt=0, le=10)] = 1.3
-    outer_momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    outer_momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.85
 
     # Consensus step
     pull: Fraction = 0.9
     push: Fraction = 0.05
     drift_gain: Fraction = 0.3
-    drift_decay: Fraction = 0.97
+    drift_decay: Fraction = 0.96
 
     # Local training
     freeze_batch_norm_at: Fraction = 0.5

@@ -119,11 +119,12 @@ def _filter(
     trust = filter_groups(deviations, deviations[:, :0], group_size)
     # From the shortest memory to the longest, each sum takes what the tests before it let through. Otherwise a worker
     # could cancel its sum with updates that the model receives at a lower weight.
-    for total in reversed(np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)):
+    totals = np.split(rows[:, :-1], len(HISTORY_DECAYS), axis=1)
+    for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= shares @ deviations / shares.sum()
         total += trust.astype(np.float32)[:, None] * deviations
-        trust *= filter_groups(total, total @ directions.T.astype(np.float32), group_size)
+        trust *= filter_groups(total, total @ directions.T.astype(np.float32), group_size, total is totals[0])
     rows[:, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
     return np.minimum(trust, ceiling, out=trust)
 

@@ -44,7 +44,7 @@ class TaskDefinition:
     """Standard deviation of the logarithm of the shard sizes."""
     zipf_exponent: float = 0.0
     """Class k has a frequency proportional to k ** -zipf_exponent, in the shards and in the held-out set."""
-    learning_rate: float = 0.02
+    learning_rate: float = 0.025
     weight_decay: float = 1e-4
 
 
@@ -52,7 +52,7 @@ TASKS = {
     "mlp": TaskDefinition(size_sigma=0.5),
     "mixture": TaskDefinition(),
     "cnn": TaskDefinition(
-        _create_cnn, create_image_mixture, class_count=10, size_sigma=0.5, learning_rate=0.015, weight_decay=2e-4
+        _create_cnn, create_image_mixture, class_count=10, size_sigma=0.5, learning_rate=0.018, weight_decay=2e-4
     ),
     "long-tail": TaskDefinition(size_sigma=1.2, zipf_exponent=1.0),
 }
