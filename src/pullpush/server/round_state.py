@@ -13,7 +13,7 @@ from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader, Placement, Receipt, Refusal
 from pullpush.protocol.model_state import Slicing
 
-DEADLINE_FACTOR = 1.03
+DEADLINE_FACTOR = 1.01
 DEADLINE_SLACK_SECONDS = 0.1
 GRACE_FRACTION = 0.03
 MIN_GRACE_SECONDS = 0.25
