@@ -30,8 +30,8 @@ leader that cannot reach etcd, and for when only two coordinators are left.
 - **Exchange timeout.** An attempt whose exchange takes 2.5 s plus thrice the usual time is abandoned, and the owners move to
   the leader's site. While they are there no timeout applies, so a slow network loses one attempt in 300 s at most. A lost
   aggregator used to move the owners too, for no gain; now only a late or a repeated failure does.
-- **Inherited deadline.** The deadline is 1.03 times the median worker's time, so once more than half have delivered it is
-  nearly over, whenever the round began. A new leader then allows 3% more and 1.5 s to resend. Wall clocks would have
+- **Inherited deadline.** The deadline is 1.01 times the median worker's time, so once more than half have delivered it is
+  nearly over, whenever the round began. A new leader then allows 1% more and 1.5 s to resend. Wall clocks would have
   been simpler, but after a restart of the whole run they would end the first round at once.
 
 ## Measurements
@@ -48,6 +48,11 @@ run alternately. The changes were not measured apart; each row names the one tha
 | A site behind 8 Mbit/s and a 300 ms queue | Exchange timeout | 9 | 1.1, 5.6 | 2.4, 6.7 |
 
 The last row is the price: a link that suddenly slows looks like a cut, and the first attempt is wasted.
+
+On real machines the same losses added up to 3.2 s with a 4 MB model, and up to 7.1 s with 100 MB, where the exchange
+timeout was 6.4 s. Losses 2 to 6 s apart cost more, often the whole 7 s for which the second was held. A rebooted machine
+took 5 s to start its etcd member, which then spent 0.8 to 2.3 s as a learner, and workers cut off by the first fault had
+not reconnected. Once the second loss fell into the learner's window, so a member with an intact disk could not vote.
 
 ## What failed
 

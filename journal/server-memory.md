@@ -38,6 +38,11 @@ critical path. An aggregator's 13% was not a trend: its cache for joiners and th
 The same delay hid a real leak. An upload that failed left its buffer in a traceback, so a worker that cut 20 uploads of
 8 MB short pinned 168 MB. The buffer now returns to the free list.
 
+## Result
+
+At c02c5cd, which also has one malloc arena and smaller TLS buffers, every Python server's memory grew by 7% or less. etcd grew
+by 14 to 22%, which is 2.5 to 3.7 MiB where it had been 6 to 7. One aggregator went from 39 to 43 descriptors, or 10.3%.
+
 ## Descriptors
 
 A replica's clients pool up to eight connections each, and aiohttp uses them in turn, so none ever idles out. The count
