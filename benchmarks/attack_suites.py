@@ -1,6 +1,6 @@
 """The runs behind docs/robustness.md. A row holds fields of Scenario, AttackOptions and AlgorithmSettings.
 
-Fixed strengths are the most harmful ones found on seed 0; journal/filter.md has the search.
+A fixed strength is the most harmful one on seed 0: see the suite "strengths" and journal/filter.md.
 """
 
 
@@ -8,67 +8,80 @@ def _vary(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
     return {label: scenario | row for label, row in rows.items()}
 
 
-def _attack(name: str, strength: float | None = None, **options: object) -> dict:
-    return {"attack": name, **({} if strength is None else {"strength": strength}), **options}
+def _attack(name: str, strength: float | None = None, note: str = "", **options: object) -> dict[str, dict]:
+    label = name + ("" if strength is None else f" {strength}") + (f", {note}" if note else "")
+    return {label: {"attack": name, **({} if strength is None else {"strength": strength}), **options}}
+
+
+def _merge(*rows: dict[str, dict]) -> dict[str, dict]:
+    return {label: options for row in rows for label, options in row.items()}
 
 
 _NO_ATTACK = {"no attack": {}}
 _COST = _NO_ATTACK | {"no attack, rule mean": {"rule": "mean"}}
 _SMALL = {"worker_count": 64}
 _SHORT = _SMALL | {"round_count": 100}
-_LONG_TAIL = {"task": "long-tail"}
+_SMALLEST_QUORUM = {"note": "smallest quorum", "sealed_fraction": 0.56}
+_LARGEST_SHARDS = {"note": "largest shards", "has_largest_shards": True}
+_FIXED_ATTACKS = (
+    *("absent", "sign-flip", "scale", "scale-update", "on-off"),
+    *("label-flip", "relabel", "backdoor", "min-max", "mimic"),
+)
+_SEARCHED_STRENGTHS = {
+    "flip-update": (0.5, 1.0, 2.0),
+    "shrink": (0.1, 0.2, 0.4),
+    "noise": (0.3, 0.6, 1.2),
+    "ipm": (0.15, 0.3, 0.5, 0.8),
+    "alie": (0.05, 0.1, 0.2, 0.4),
+    "shift-shrink": (0.03, 0.06, 0.12, 0.25),
+    "shift-prune": (0.06, 0.12, 0.2, 0.35),
+    "shift-small-tensor": (0.02, 0.05, 0.15),
+    "shift-constant": (0.06, 0.1, 0.15, 0.25),
+    "shift-evasive": (0.07, 0.1, 0.14, 0.2),
+    "shift-canceling": (0.15, 0.3),
+    "steady-shift": (0.25, 0.35, 0.5),
+    "weight-modulation": (0.7, 1.1),
+}
+_WORST_STRENGTHS = {name: values[1] for name, values in _SEARCHED_STRENGTHS.items()}
 
 SUITES = {
     "custom": {"custom": {}},
-    "headline": _NO_ATTACK
-    | {"shift-constant 0.07": _attack("shift-constant", 0.07), "shift-evasive 0.085": _attack("shift-evasive", 0.085)},
-    "headline-cost": _COST,
-    "1000-workers": _vary(
-        {"worker_count": 1000, "round_count": 20}, _COST | {"shift-constant 0.08": _attack("shift-constant", 0.08)}
+    "headline": _merge(
+        _COST,
+        _attack("flip-update", 1.0),
+        _attack("shift-constant", 0.06, "added to own update", is_camouflaged=True),
+        _attack("shift-evasive", 0.07),
+        _attack("steady-shift", 0.4),
+        _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
     ),
+    "long-tail": _vary({"task": "long-tail"}, _NO_ATTACK | _attack("ipm", 0.5, **_LARGEST_SHARDS)),
     "64-workers": _vary(
         _SMALL,
-        _COST
-        | {
-            "shift-constant 0.08": _attack("shift-constant", 0.08),
-            "shift-evasive 0.1": _attack("shift-evasive", 0.1),
-            "shift-constant 0.08, spread out": _attack("shift-constant", 0.08, is_spread_out=True),
-            "shift-constant 0.05, smallest quorum": _attack("shift-constant", 0.05, sealed_fraction=0.56),
-        },
+        _merge(
+            _COST,
+            _attack("steady-shift", 0.3),
+            _attack("steady-shift", 0.3, "spread out", is_spread_out=True),
+            _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
+        ),
     ),
-    "16-workers": _vary({"worker_count": 16}, _COST | {"shift-constant 0.13": _attack("shift-constant", 0.13)}),
-    "long-tail": _vary(_LONG_TAIL | _SMALL, _COST),
-    "largest-shards": _vary(
-        _LONG_TAIL | _SHORT,
-        _COST
-        | {
-            "absent": _attack("absent", has_largest_shards=True),
-            "ipm 0.5": _attack("ipm", 0.5, has_largest_shards=True),
-        },
+    "16-workers": _vary({"worker_count": 16}, _COST | _attack("shift-constant", 0.13) | _attack("steady-shift", 0.2)),
+    "1000-workers": _vary({"worker_count": 1000, "round_count": 50}, _NO_ATTACK | _attack("steady-shift", 0.3)),
+    "strengths": _vary(
+        _SHORT, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
     ),
-    "long-tail-16-workers": _vary(_LONG_TAIL | {"worker_count": 16}, _COST),
     "catalog": _vary(
         _SHORT,
-        _NO_ATTACK
-        | {name: _attack(name) for name in ("absent", "sign-flip", "scale", "flip-update", "scale-update", "noise")}
-        | {
-            name: _attack(name)
-            for name in ("shrink", "on-off", "label-flip", "relabel", "backdoor", "min-max", "mimic")
-        }
-        | {f"{name}, searched": _attack(name) for name in ("alie", "shift-shrink", "shift-prune", "shift-small-tensor")}
-        | {
-            "ipm, searched": _attack("ipm", search_fraction=1),
-            "ipm 0.3, claims 0 steps": _attack("ipm", 0.3, claimed_step_fraction=0),
-            "shift-constant, searched": _attack("shift-constant"),
-            "shift-constant, searched, from 60%": _attack("shift-constant", start_progress=0.6),
-            "shift-constant 0.16, on and off": _attack("shift-constant", 0.16, switch_round_count=10),
-            "shift-canceling 0.3": _attack("shift-canceling", 0.3),
-        },
+        _merge(
+            _NO_ATTACK,
+            *map(_attack, _FIXED_ATTACKS),
+            *(_attack(name, value) for name, value in _WORST_STRENGTHS.items()),
+            _attack("ipm", 0.3, "claims 0 steps", claimed_step_fraction=0),
+            _attack("shift-constant", 0.2, "from 60% of the run", start_progress=0.6),
+            _attack("shift-constant", 0.16, "on and off", switch_round_count=10),
+        ),
     ),
     "cnn": _vary(
         _SHORT | {"task": "cnn"},
-        _COST
-        | {"buffers": _attack("buffers")}
-        | {f"{name}, searched": _attack(name) for name in ("shift-constant", "shift-small-tensor")},
+        _merge(_COST, _attack("buffers"), _attack("shift-small-tensor", 0.05), _attack("steady-shift", 0.3)),
     ),
 }

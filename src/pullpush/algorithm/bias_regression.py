@@ -40,5 +40,5 @@ class BiasRegression:
         """Returns each group's squared residual without its `excluded` rows, and their Lagrange multipliers."""
         blocks = self._precision[excluded[:, :, None], excluded[:, None, :]]
         shares = np.take_along_axis(targets, excluded, axis=1)
-        multipliers = np.linalg.solve(blocks, shares[:, :, None])[:, :, 0]
+        multipliers = np.linalg.solve(blocks, shares[:, :, None])[:, :, 0].astype(np.float64, copy=False)
         return (shares * (multipliers - self._penalties[excluded] * shares)).sum(axis=1), multipliers
