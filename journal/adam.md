@@ -34,7 +34,14 @@ factor of two. The interval is 0.032 / (1 - beta2) steps, so that it is every st
 
 ## The cost where it is not needed
 
-VIT
+A three-layer vision transformer on Fashion-MNIST, in one process with no skew, 4,000 steps, one seed:
+
+| Learning rate | 0.001 | 0.004 | 0.01 |
+|---|---|---|---|
+| AdamW | 85.9 | 86.5 | 85.5 |
+| With one second moment per tensor | 85.3 | 85.6 | 84.8 |
+
+So it costs 0.7 there and gains 6 under skew. Skew is what the product is for, so it is the default, with a setting.
 
 An element whose gradient is far above its tensor's mean, such as a row of an embedding, raises its own moment before
 the step is taken. Its step is thus bounded as Adam's is after a rare gradient (reasoned; no language model was run).

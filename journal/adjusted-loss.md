@@ -61,6 +61,20 @@ Chosen: strength 0.85, floor 0.1, and a margin of 0.7 times the advantage, which
 settings were at their best already. The site's prior gains 0.6 to 0.8 on `cnn`, and loses 0.45 on `long-tail`, whose sites
 look alike. Only the user knows which holds, so the reference is an argument.
 
+### The margin depends on the fleet
+
+With the product's filter and encodings, 300 rounds (130 for `cnn`):
+
+| Task and workers | Seeds | No margin | Margin 0.7 |
+|---|---|---|---|
+| `mixture`, 256 | 3 | 88.37 | **88.74** |
+| `long-tail`, 256 | 2 | 90.66 | **90.94** |
+| `cnn`, 256 | 2 | 80.9 | 80.8 |
+| `mixture`, 16 | 4 | **87.59** | 86.38 |
+
+It was tuned at 64 workers, and the loss at 16 was found last. There a class has one or two holders, and the margin makes
+their gradients larger. The default serves the large fleet. A margin that follows the number of a class's holders was not tried.
+
 ## Other ideas
 
 `mixture` at 150 rounds, where the reference is 87.7 at rate 0.02 and 88.2 at 0.03 (two seeds).

@@ -131,6 +131,38 @@ Those workers' mere absence costs 1.9, so no cap reaches 2 points. The largest s
 so every cap costs those classes. We took the tightest cap whose mean cost with no attack is under 0.5. With it,
 a stronger attack than those in the table (inner-product manipulation at 1.0) later cost 7.1.
 
+At 256 workers the cap of 2 cost nothing measurable (91.5 against 90.9 at a cap of 4), and inner-product manipulation by the
+largest shards cost 5.0 against 6.3. At 64 it cost 0.4 and ten points of the worst class, and the attack 6.5 against 17.
+The default was 4 for an hour, on the strength of the fault-free runs at 64 alone. It is the setting `max_shard_weight`.
+
+## Step 6: limit what the others do not explain
+
+The steady shift still cost 3.1 points at 256 x 300, at full trust. Step 1's lesson was stated too strongly. Attackers can
+copy an honest group's inner products, but they can then rotate only the part of its bias that lies *outside the span of
+the other workers' histories*. An honest class has more holders than a group has members, so that part is smaller than the
+whole. Whitening the history had failed in the first study because the attackers were inside the covariance; here the
+group is left out of it. One inverse of the Gram matrix serves all groups.
+
+On recorded honest histories at 256 workers, the median group's residual over that of an equally long random direction:
+
+| Ridge, relative to a row's squared norm | 1 | **0.3** | 0.1 |
+|---|---|---|---|
+| Median group; largest | 0.77; 0.98 | 0.68; 0.88 | 0.64; 0.82 |
+
+An attacker outside the group can send the direction itself, free of noise, to make it look explained. A small ridge
+makes that cheap, so the ridge is 0.3, it grows with a row's norm, and the rows with the most influence are left out too.
+On the recorded histories, the largest bias that reaches the aggregate fell from 1.27 times the median group's to 1.0, and
+to 0.9 or less with one to five decoys.
+
+| 256 x 300, seed 0, accuracy | Before | After |
+|---|---|---|
+| No attack, `mixture`; `long-tail` | 88.67; 90.9 | 88.66; 90.8 |
+| Steady shift, worst strength tried | 85.6 (0.3) | 86.6 (0.22) |
+| Evasive shift, worst strength tried | 86.0 (0.085) | 87.1 (0.068) |
+
+So the test gains 1.0 by itself. The lower drift decay and momentum of recipe.md gain about as much again. It does
+nothing for a small fleet, in which a group *is* all of a class's holders.
+
 ## Mistakes
 
 - Attacks added to the attacker's own update first looked harmless (0.0 at strength 0.07). That update was already on
@@ -142,5 +174,6 @@ a stronger attack than those in the table (inner-product manipulation at 1.0) la
 
 ## Next
 
-A trusted validation set would give the response directly. A sketch of 4,096 values would halve the error under the
-projection limit. Weighting by inverse participation would take away the advantage of never missing a round.
+At 256 workers honest workers keep only 94% of their weight, and the plain mean is 0.3 points better; which test causes
+that has not been traced. A trusted validation set would give the response directly. A sketch of 4,096 values would halve the
+error under the projection limit. Weighting by inverse participation would take away the advantage of never missing a round.

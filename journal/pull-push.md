@@ -32,9 +32,23 @@ Tuning seeds, 64 workers, H = 500; a run's noise is about 0.2.
 With 8 IID workers, H = 16 and no outer step, at rate 0.05: averaging 87.45; pull 0.1 with push 0, 0.1 and 0.3: 87.5, 87.1
 and 87.1; pull 0.9 with push 0.5: 87.4. Doubling the rate gained 0.6, more than any of them.
 
-There is no gain in accuracy anywhere. These models underfit: they have 14,000 parameters for 512,000 samples, so a
-regularizer has no generalization gap to close. An overparameterized model is the fair test, and it was not run. Neither was
-a rising schedule for the push.
+These models underfit: they have 14,000 parameters for 512,000 samples, so a regularizer has no generalization gap to close.
+
+The fair test is a model that overfits: an MLP on 6,000 Fashion-MNIST images, 4 IID workers, H = 16, 2,000 rounds, no
+outer step or drift correction. Means of three seeds, which differ by about 0.15:
+
+| Pull | Push | Held-out accuracy | Training accuracy |
+|---|---|---|---|
+| 1 | 0 | 84.24 | 100 |
+| 0.1 | 0; 0.1; 0.3 | 84.33; 84.20; 84.35 | 99.6; 97.9; 95.5 |
+| 0.1 | rising from 0 to 0.2; to 0.6 | 84.24; **84.63** | 97.6; 96.1 |
+| 0.1 | falling from 0.6 to 0 | 83.80 | 96.2 |
+| 0.9 | 0.05; 1; rising from 0 to 2 | 84.30; **84.67**; 84.44 | 100; 98.8; 99.1 |
+| 1, with ten times the weight decay | 0 | 85.10 | 99.8 |
+| 0.1, with ten times the weight decay | 0.1 | 85.14 | 96.8 |
+
+There a strong or rising push gains 0.4. Tuning the weight decay gains twice as much, and the one push tried on top of
+that adds nothing.
 
 A strong push does widen the valley along the workers' offsets (5.7 to 22), and costs 6 points. The default stays small,
 where it costs nothing measurable on held-out seeds.

@@ -39,6 +39,10 @@ A later freeze alone is no fix: 0.5 survived Dirichlet 0.5 on the real cluster (
 alone removes every NaN, but at 0.2 it can end below no freezing. Both together beat no freezing by 8 to 14 points. The
 limit is relative to the running mean so that it needs no setting and is independent of the loss scale.
 
+An earlier freeze gains 0.5 to 0.9 on the two-layer `cnn`, and in 20 rounds 0.2 is still inside the warm-up, so the deep
+network was run again for 100 rounds of 50 steps. Freezing at 0.2 gave 80.6 and 76.7 on two seeds, and 0.5 gave 84.6 and
+82.4. The default stays.
+
 ## Check, and the cost where it is not needed
 
 Measured on one machine, with real server and worker processes:

@@ -64,20 +64,30 @@ These are explanations that fit the runs, not proofs.
 - Correction and outer momentum are two integrators in series. A linear model of a direction that a tenth of the workers
   see is barely stable at the defaults, and every run with both a high gain and no decay was worse (85.6 against 87.1 at
   100 rounds).
-- Skew is not the only bias. With IID shards the CNN was still 2.5 points behind at 100 rounds (81.8 against 84.3), and
-  less outer momentum made it worse. Each worker trains with the noise of a batch of 16, which acts as a strong
-  regularizer, and these models have no capacity to spare.
+- The adjusted loss itself moved the optimum: see [adjusted-loss.md](adjusted-loss.md). [adam.md](adam.md) covers AdamW.
 
-Next: a second uploaded vector (the gradient at the committed model) for an exact correction, distillation from the
-committed model on absent classes, and a shorter H in the last third of the run.
+## Tuning at 256 workers
 
-## AdamW
+Everything above was tuned at 64 workers. At 256 the accuracy in the middle of a run was two points *lower* than at 64, with
+dips: the two integrators oscillate, since each direction is seen by fewer of the workers. With the filter and the
+encodings, seed 0, one run each; in parentheses, the accuracy at half of the run.
 
-AdamW as the inner optimizer ends near 82, where SGD reaches 88.9, and the weights' norm grows to 250 or more, against 31.
-With IID shards the norm is normal (34). Workers that lack a class push its logit down with small gradients, which Adam
-scales up to full steps, so the average is a majority vote. At 100 rounds: no drift correction 80.0, a lower outer rate
-79.1, a stronger adjusted loss 80.0, epsilon 1e-3 and 1e-2 81.1 and 81.7, label smoothing 45.9, weight decay 0.3 59.3.
-A second moment shared by all workers would remove the cause; it was not built.
+| Momentum | Drift gain / decay | Inner rate | `mixture`, 256 | `mixture`, 64 | `cnn`, 256 x 130 | `mixture`, 256, steady shift |
+|---|---|---|---|---|---|---|
+| 0.9 | 0.3 / 0.97 | 0.02 | 88.7 (85.4) | 88.8 | 81.9 | 86.6 |
+| 0.9 | 0.3 / 0.94 | 0.02 | 89.0 (88.0) | | | |
+| 0.9 | 0.6 / 0.94 | 0.02 | 88.5 (86.0) | | 81.8 | |
+| 0.9 | 0.15 / 0.97 | 0.02 | 88.3 (86.9) | | 81.2 (gain 0.12) | 87.4 |
+| 0.9 | 0.15 / 0.985 | 0.02 | 88.4 (85.3) | | | |
+| 0.94 | 0.15 / 0.97 | 0.02 | 88.3 (85.6) | | | |
+| 0.8 | 0.3 / 0.97 | 0.03 | 89.2 (87.5) | 88.4 | 81.9 | 86.5 |
+| 0.8 | 0.3 / 0.95 | 0.03 | 88.4 (87.6) | 88.2 | 81.1 | 87.0 |
+| 0.85 | 0.3 / 0.95 | 0.03 | 89.1 (87.9) | 87.9 | | |
+| 0.7 | 0.3 / 0.97 | 0.045 | 89.0 (87.0) | | | |
+| **0.85** | **0.3 / 0.96** | **0.025** | 88.9 (87.0) | | 81.7 | 87.6 |
+
+The final accuracies differ by little more than their noise. The choice is the middle of the stable region, and it lowers
+the amplification of a persistent attack from 11 to 8.5.
 
 ## Tuning the baseline
 
