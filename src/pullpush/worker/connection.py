@@ -25,6 +25,8 @@ from pullpush.protocol.transport import CONTRIBUTION_HEADER, Transport
 
 MAX_TRANSFER_COUNT = 2
 """In each direction. Few flows keep queues short, and applying one slice overlaps downloading the next."""
+MAX_CATCH_UP_COUNT = 16
+"""Committed blobs may have to come from a replica first, so more of those reads overlap."""
 DOWNLOAD_IDLE_SECONDS = 30.0
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _WARNING_SECONDS = 30.0
@@ -65,7 +67,8 @@ class Connection:
         self._error: PullPushError | None = None
         self._last_problem = "no coordinator leads the run"
         self._changed = Signal()
-        self._upload_slots, self._download_slots = _TransferSlots(), _TransferSlots()
+        self._upload_slots, self._prefetch_slots = _TransferSlots(), _TransferSlots()
+        self._catch_up_slots = asyncio.Semaphore(MAX_CATCH_UP_COUNT)
         self._slicing: Slicing | None = None
         self._buffers: list[Bytes] = []
         self._prefetched: tuple[str, dict[int, asyncio.Task[Bytes]]] = "", {}
@@ -218,14 +221,15 @@ class Connection:
             return
         if announcement.attempt == self._prefetched[0] or self._site not in announcement.placement.sites:
             return
-        self._cancel_prefetch()
+        for task in self._prefetched[1].values():
+            task.cancel()
         round_number, attempt, slicing = announcement.head.round + 1, announcement.attempt, self._slicing
         assert slicing is not None
 
         async def prefetch(index: int) -> Bytes:
             name, output = announcement.placement.sites[self._site][index], self._buffers[index]
             path = get_blob_path("candidate", round_number, attempt, index)
-            async with self._download_slots.hold(name):
+            async with self._prefetch_slots.hold(name):
                 await self.transport.fetch_into(
                     name, path, slicing.order_by_segment(index, output), DOWNLOAD_IDLE_SECONDS
                 )
@@ -233,12 +237,8 @@ class Connection:
 
         self._prefetched = attempt, {index: start_task(prefetch(index)) for index in self.order_slices(slicing)}
 
-    def _cancel_prefetch(self) -> None:
-        for task in self._prefetched[1].values():
-            task.cancel()
-
     async def _fetch(self, name: str, path: str) -> Bytes:
-        async with self._download_slots.hold(name):
+        async with self._catch_up_slots:
             return await self.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
 
     async def download(self, kind: str, commit: Commit, index: int) -> Bytes:
@@ -258,8 +258,6 @@ class Connection:
 
         attempt, tasks = self._prefetched
         prefetch = tasks[index] if (kind, commit.attempt) == ("aggregate", attempt) else None
-        if prefetch is None:
-            self._cancel_prefetch()  # It is of another attempt, and would hold the slots.
         path = get_blob_path(kind, commit.round, commit.attempt, index)
         for try_count in itertools.count():
             if prefetch and prefetch.done() and not prefetch.cancelled() and not prefetch.exception():
