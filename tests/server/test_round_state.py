@@ -55,7 +55,8 @@ def test_waits_below_the_quorum_and_names_the_absent_site():
     state = open_round(create_config(quorum=16))
     deliver(state, range(15), 1)
     verdict = decide(state, 1e6, connected=set(range(15)))
-    assert (verdict.should_seal, verdict.reason) == (False, "15 of 16 contributions; site d unreachable")
+    assert not verdict.should_seal
+    assert verdict.reason == "15 of 16 contributions; site d has 0 of 5 workers connected"
 
 
 @seeded

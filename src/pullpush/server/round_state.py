@@ -139,7 +139,7 @@ class RoundState:
         totals = Counter(self.config.worker_sites)
         present = Counter(self.config.worker_sites[worker] for worker in connected)
         return "".join(
-            f"; site {site} has {present[site]} of {total} workers" if present[site] else f"; site {site} unreachable"
+            f"; site {site} has {present[site]} of {total} workers connected"
             for site, total in totals.items()
             if present[site] < total
         )
