@@ -45,3 +45,13 @@ Considered and not built:
 
 The buffers' median also stacked all rows and sorted a transposed copy, three times the 13 MB held. It now takes 32 KiB of
 columns at a time.
+
+## On real machines
+
+With 256 workers, 10 of the 32 aggregators were read after 38 rounds: 333 to 342 MB. Those with the buffers were not among
+them. In the quarter layout, where an aggregator's slices are four times as large in all, 335 to 361 MB, and 325 to
+448 MB with unequal sites. On one machine with
+32 workers and whole models, 363 MB against 475 to 490 at `baseline` (three alternated runs each).
+
+In two other runs a few aggregators reached 430 to 455 MB, which is one more slice. A leader places round 1 on the aggregators
+that answer within 0.7 s, so that is the likely cause, and their limit would then be 512 MB. It was not confirmed.

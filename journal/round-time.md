@@ -20,33 +20,84 @@ together, the first version took 2.98 s, against a computed floor near 1.65 s. T
 For buffers, a median of the sites' medians was rejected because it picks one site's value under skew, and a median over
 a sample of workers because it adds noise. Every s-th order statistic keeps the result within a few ranks of the true one.
 
-## Memory: the target is missed
+Memory has its own entry, aggregator-memory.md.
 
-An aggregator should stay under 1.5 x 104 + 200 = 356 MB. It took 640 to 710 MB.
+## The pipeline
 
-On one machine, 64 workers and one aggregator:
+A trace of every process, aligned on the seal, showed three things (quarter layout, 8 slices, all finishing together):
+all workers began with slice 0, so the other aggregators idled; sum, exchange, sum and return ran one after another; and
+an early slice's 64 downloads then slowed the exchange of the late ones, from 0.3 s to as much as 0.96 s.
 
-| Setting | Peak, MB |
-|---|--:|
-| 256 KiB chunks | 488 |
-| 64 KiB chunks | 446 |
-| 64 KiB chunks, one malloc arena | 398 |
-| 128 KiB chunks, 64 KiB TLS buffer limits, 6 threads | 421 |
+Slices are now summed, exchanged and served in segments of 512 blocks. More slices would have pipelined without a new wire
+order, but each costs a 4 KB sketch and a request per worker. Settings alternated by round within one run, 5 rounds each;
+the first row is a separate run on the same machines. Times after the first column are from the seal.
 
-On real machines the last gave 400 to 570 MB. Of 451 MB, 104 are mapped files (65 of them LLVM), 73 the interpreter, 104
-payloads, and about 170 the buffers of 140 TLS connections, which never shrink.
+| Setting, quarter layout | Upload, s | Committed | 95% verified | Sync, median |
+|---|--:|--:|--:|--:|
+| Before | 0.88 | 1.08 | 1.68 | 2.64 |
+| Exchange by segment only: no rotation, 16 transfers, downloads after the whole slice | 0.78 | 1.06 | 1.52 | 2.53 |
+| Rotation, 16 transfers, streamed downloads | 0.67 | 1.09 | 1.36 | 1.99 |
+| Rotation, one transfer per aggregator, streamed downloads | 0.70 | 0.94 | 1.39 | 2.13 |
+| The same, one transfer in all | 0.71 | 0.97 | 1.58 | 2.33 |
+| One per aggregator, downloads after the whole slice and a head start | 0.63 | 0.83 | 1.49 | 2.13 |
+| One per aggregator, streamed after a head start, 2 summing threads (chosen) | 0.68 | 0.91 | 1.39 | 2.15 |
 
-Wrong guess: that the small buffers caused the slower seal-to-stored time above. Restoring large ones between servers
-changed nothing (1.15 s), but was kept, since there are few such connections.
+Rounds of one setting differ by up to 0.8 s, so only the gain of rotation and streaming together is certain. Plain TCP
+needed 1.3 s for the download on the slowest of these machines, which hides most of what happens before the commit.
 
-Next: one connection per worker in place of two (the prefetch overlaps the upload's), and reading bodies straight into
-the payload with a BufferedProtocol.
+Wrong guess: that the sum is cheap. It is 70 ms of arithmetic, but it took 0.3 s, since each of 1,536 kernel calls had to
+win the GIL back from the event loop. A kernel now takes 16 payloads; at full size an owner's sum takes 0.05 s.
+
+| Setting, 256 workers, 6 rounds each | Upload, s | Committed | 95% verified | Sync, median |
+|---|--:|--:|--:|--:|
+| 2 transfers at a time (chosen) | 0.71 | 0.86 | 1.10 | 1.83 |
+| 4 | 0.76 | 0.88 | 1.14 | 1.92 |
+| 16 | 0.83 | 1.02 | 1.27 | 2.07 |
+| 4, no head start for servers | 0.68 | 0.99 | 1.22 | 1.94 |
+| 4, three times the head start | 0.72 | 1.02 | 1.24 | 1.99 |
+| 16, three times the head start | 0.77 | 0.97 | 1.25 | 2.03 |
+| 4, CUBIC in place of BBR (own run, 7 rounds) | 0.82 | 0.90 | 1.13 | 1.97 |
+
+The buffers were still one segment there, and reached the replicas last in half of the rounds, at 0.63 to 0.90 s against
+about 0.45. They are now segmented too; that gain has not been measured. Applying an aggregate by segment, so that the
+decoded values stay in the cache, took a worker's CPU time for it from 126 to 87 ms (one loaded machine).
+
+Failures:
+
+- An aggregator that held no contribution failed on the buffer slice. The server and fault tests all passed; rereading
+  the code found it.
+- The limit of one transfer per aggregator also applied to joining, where each read waits for a replica. With one
+  aggregator a site, joining went from 3.2 to 4.3 s (25M parameters) and from 2.9 to 4.5 s (250M). Catch-up reads are
+  exempt again: 2.3 to 1.9 s in a smaller case, one run each.
+- In four of six straggler runs one worker was late once, 0.4 to 0.5% of the work. In the two traced, a single upload
+  stalled for 0.35 or 0.87 s, and the worker's others to that aggregator waited behind it. These links retransmit often.
+  Waiting 0.3 s longer would cost 2% of the round, so the grace stays.
+
+The slower seal-to-stored time after c3b1207 is still unexplained. The one candidate in the diff that was timed, a
+finiteness pass over the whole array, costs 3 ms more. Plain TCP differs by a factor of two between machines of one cluster.
+
+## The deadline again
+
+With 1.0 in place of 1.03 x the median (quarter layout, 4 rounds each): round 15.17 to 14.80 s, utilization 85.4 to 86.9%,
+steps 464 to 461, committed steps per second +1.8%, with one late worker. 1.01 was chosen, and has not been measured itself.
+
+## A site with slow links
+
+A slow site must send its sum, 25 MB, or lose its part in the round. As an owner it sends 38 MB. Owners now report when each
+site's sum arrived, and a site that is clearly late owns nothing in the next round. With 100 Mbit/s on one site's links,
+seal to stored took 1.28 s against 0.89, and a round 15.66 s against 15.16. The run without this change is missing; the
+computed transfer is 1.0 s against 0.67. Leaving the site out would drop its classes, and adding its sum a round later
+would mix parents, so the rest of the delay stays.
 
 ## 1,000 workers
 
 0.52 s before and 0.56 s after the changes above (one machine, three alternated runs each; inside the range). Weighing
 takes 0.12 s, and sending and fsyncing the filter's history of 8 to 12 MB most of another 0.2 s. Storing the history after
 the commit would save that, but a power loss could then change later hashes, so it stays.
+
+The attempt's announcement to 1,000 workers could overtake the aggregators' orders and delay them, by 0.47 s on an overloaded
+machine. It now waits five turns of the event loop, and the history is serialized once. Against `baseline`, three alternated
+runs each: seal to stored 0.20 to 0.14 s, sync 0.51 to 0.46 s, both with overlapping ranges.
 
 ## Small tensors
 
@@ -55,13 +106,7 @@ header line, `dtype.name`, a finiteness check each. Lines are now cached, and fi
 Over 500 rounds (one machine, three alternated runs each, the new version sharing it with two other runs), catch-up went
 from 12.8 to 5.6 s, the rounds from 38 to 32 s, and `verify` only from 8.3 to 7.0 s, so its cause is elsewhere.
 
-## Peers
-
-The expected factor over all-reduce was large, and it is 2.4 as released. But a user can add a deadline to an all-reduce
-loop in three lines, and that leaves 1.1. At 84% utilization no design can double a peer at 76%. What remains is what
-all-reduce does not do: robustness, durable rounds, and surviving a lost worker.
-
 ## Not measured yet
 
-Unequal sites, a slow or lossy site, a crowd of joiners, hivemind at a size that it can finish, a flat gloo ring, and
-time to accuracy against the peers.
+The 256-worker runs at 13 and 44 s since the pipeline, alternated runs against `baseline` on separate machines, a lossy site,
+and a crowd of joiners. Comparisons with other systems are in peer-benchmarks.md.
