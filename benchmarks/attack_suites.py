@@ -42,7 +42,21 @@ _SEARCHED_STRENGTHS = {
     "steady-shift": (0.25, 0.35, 0.5),
     "weight-modulation": (0.7, 1.1),
 }
-_WORST_STRENGTHS = {name: values[1] for name, values in _SEARCHED_STRENGTHS.items()}
+_WORST_STRENGTHS = {
+    "flip-update": 2.0,
+    "shrink": 0.2,
+    "noise": 1.2,
+    "ipm": 0.8,
+    "alie": 0.1,
+    "shift-shrink": 0.03,
+    "shift-prune": 0.35,
+    "shift-small-tensor": 0.02,
+    "shift-constant": 0.15,
+    "shift-evasive": 0.1,
+    "shift-canceling": 0.3,
+    "steady-shift": 0.5,
+    "weight-modulation": 1.1,
+}
 
 SUITES = {
     "custom": {"custom": {}},
