@@ -124,3 +124,8 @@ simulated, 48 workers, 10 rounds, seed 0, before the adjusted loss had its margi
 | pullpush's defaults | 68.5 | 71.7 | 73.4 | 72.4 |
 
 A tuned peer thus needs as many rounds as pullpush, and time to accuracy in a short job is the ratio of the round times.
+
+For the job of 100 rounds, the peers' grid on seed 0 had inner rates of 0.01 to 0.04 and outer rates of 1.3 and 1.6, at a
+momentum of 0.9; momenta of 0.8 and 0.95 were no better with the earlier loss. With a deadline, its best points took 58 to
+60 rounds to 85%, and without one 55. The manual's rows come from `benchmarks.simulation` with the rule `mean`, float32,
+no drift correction and no pull-push.
