@@ -97,6 +97,12 @@ The tests for 14, 15, 16, the state `paused` and the slow reader were each seen 
 in `tests/cli/test_etcd_member.py` asserted the old behavior and were replaced: an intact member now keeps its id only
 without a quorum, an old disk must never vote (before: etcd must panic), and a damaged member waits (before: it exits).
 
+A separate review found the first two replacements as strict: they keep the checks of id, promotion and renamed directory,
+and add the case of etcd's leader. The third was weaker: it checked the directory before the member's retry, so a member that
+moved it aside without a quorum passed. It now waits for the retry, and fails with that defect. `get_leader`'s `has_head`
+selects the same recovered leaders as `state != "starting"` did, minus a failed recovery. No other assertion, limit, timing
+or seed in `tests/faults/` or `tests/server/` was weakened.
+
 ## Gaps found in the same review
 
 | Gap | Now |

@@ -119,6 +119,8 @@ def test_damaged_disk_is_moved_aside_only_once_the_others_have_a_quorum(cluster)
     inode = wal_path.stat().st_ino
     cluster.processes[name].start()
     wait_until(lambda: "rejoins once the others have a quorum" in read_log(cluster, name))
+    log_length = len(read_log(cluster, name))
+    wait_until(lambda: len(read_log(cluster, name)) > log_length)  # The retry decides whether to move the directory.
     assert wal_path.stat().st_ino == inode
 
     for process in cluster.processes.values():
