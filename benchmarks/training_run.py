@@ -2,7 +2,10 @@
 
 On one machine:
 
-    python -m benchmarks.training_run local --task mixture --workers 256 --seed 10
+    python -m benchmarks.training_run local --task mixture --workers 256 --seed 10 --compute-seconds 5
+
+A worker needs about 0.4 s of CPU per round, or 1 s for `cnn`. Set --compute-seconds high enough for the cores, so that
+`steps_mean` is near 455; otherwise waiting for a core makes more stragglers than the simulator has.
 
 On separate machines, write a cluster file with `python -m benchmarks.sync_round plan`, run `prepare` on its directory
 with the task's options, and copy the directory to every host. Then start `workers` on the worker hosts,
