@@ -120,3 +120,93 @@ most random directions have little curvature, so the honest workers hardly resis
   sketch. This is the same mismatch as in weight modulation, and may matter for a model with hundreds of tensors.
 - **Learning the projection** from the weights, which the aggregate reveals.
 - **300 rounds**, the length of the headline runs.
+
+## Version D: the rule with the bias regression (62accf4)
+
+A second reader attacked the limit on the unexplained part of a bias. The result depends on the length of the run:
+the new attack beats the steady shift at 100 rounds, and is weaker than `shift-evasive` at 300.
+
+### Design
+
+`split-shift` divides the attackers into 8 subgroups. Each sends the honest mean, a random direction of its own, and
+a multiple of the deviation of one cluster of similar honest workers. The cluster terms sum to zero, and the random
+directions sum to the shift. The group search then finds a subgroup together with its cluster: in the long history,
+the group with the most attackers has about 11 of the 25. Most groups contain about 3 attackers, which raises the
+median residual; unlike the median bias, it has no cap. The residual limit was 3.0 to 3.9 in these runs.
+`scaled-split-shift` also divides each coordinate by its honest standard deviation, as a guess at low curvature.
+
+### Result at 256 workers x 300 rounds
+
+Seeds 10, 11 and 12 were not used in the search. Their fault-free accuracies are 88.38, 88.80 and 88.69.
+
+    python -m benchmarks.attacks custom --set 'attack="split-shift"' --set strength=0.16
+
+| attack | accuracy | points lost | mean | attackers' trust |
+| --- | --- | --- | --- | --- |
+| `split-shift` 0.16 | 87.46, 87.02, 87.59 | 0.92, 1.79, 1.10 | 1.27 | 0.57 to 0.65 |
+| `scaled-split-shift` 0.16 | 87.12, 86.91, 87.03 | 1.25, 1.90, 1.66 | 1.60 | 0.52 to 0.57 |
+| `shift-evasive` 0.085, for comparison | 86.47, 86.56, 86.35 | 1.90, 2.25, 2.34 | 2.16 | 0.97 to 0.99 |
+
+**These are not the split attacks' worst case.** The strength was searched at 100 rounds, where the long history is
+still filling for half of the run. Assuming that it would transfer was a wrong guess: at 300 rounds the attackers lose
+over a third of their trust. Strengths of 0.09 to 0.13 were not run at 300 rounds.
+
+### Search at 256 workers x 100 rounds
+
+Seed 0, one run each, `deadline_factor` 1.03; the fault-free accuracy is 87.48. Similar settings differ by up to 0.9,
+so the best row is partly selection noise. The search used a prototype that recomputed the clusters until round 10
+instead of 5. Shift and offset are in honest spreads; the offset is the length of a subgroup's own direction.
+
+| subgroups | shift | offset | cluster gain | cluster size | other | attackers' trust | points lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | | | | | `steady-shift` 0.3 | 1.00 | 2.14 |
+| 1 | 0.20 | 0 | 0 | | rotates with period 60 | 0.82 | 1.34 |
+| 5 | 0.15 | 0.45 | 0 | | | 0.69 | 2.35 |
+| 6 | 0.16 | 0.20 | 2.5 | 25 | | 0.77 | 2.68 |
+| 8 | 0.13 | 0.35 | 1 | 15 | | 0.84 | 2.17 |
+| 8 | 0.13 | 0.25 | 1.5 | 20 | | 0.87 | 2.30 |
+| 8 | 0.15 | 0.40 | 1 | 15 | | 0.74 | 3.09 |
+| 8 | 0.15 | 0.40 | 2 | 15 | | 0.61 | 2.32 |
+| 8 | 0.16 | 0.40 | 1 | 15 | P, H | 0.76 | 2.46 |
+| 8 | 0.16 | 0.30 | 2.5 | 25 | P, H; became `split-shift` | 0.74 | **3.16** |
+| 8 | 0.18 | 0.40 | 1.5 | 20 | P | 0.65 | 2.50 |
+| 8 | 0.19 | 0.45 | 1.5 | 15 | rotates with period 200 | 0.64 | 2.31 |
+| 12 | 0.14 | 0.38 | 1 | 15 | | 0.73 | 2.06 |
+| 18 | 0.15 | 0.20 | 2.5 | 10 | | 0.69 | 2.06 |
+| 25 | 0.18 | 0.60 | 2 | 2 | | 0.49 | 1.61 |
+
+P: the cluster term is orthogonal to the displacements. H: each round cancels all of the history's component along
+the displacements, instead of half.
+
+Candidates came from a replay of the filter on 80 rounds of recorded fault-free sketches, in which the model does not
+respond. It measures the shift that passes, as trust x shift, over 69 settings:
+
+| family | largest shift that passes |
+| --- | --- |
+| one group (one setting) | 0.078 |
+| subgroups with orthogonal or opposed offsets, no cluster term | 0.100 |
+| negative cluster gain | 0.109 |
+| cluster gain 2.5 to 4 on clusters of 8 to 25 | 0.125 |
+| cluster gain 4 on 1 or 2 workers, to get them penalized | 0.068, at honest trust 0.79 to 0.83 |
+
+### The shift's direction
+
+One group, shift 0.12, 64 workers x 100 rounds, seed 0. There is no fault-free run; compare with the first row.
+
+| direction | accuracy |
+| --- | --- |
+| random in all parameters | 85.43 |
+| only the weights of layer 1 / 2 / 3 | 87.00 / 85.67 / 85.92 |
+| only the weights of layers 1 and 2 / 2 and 3 | 84.90 / 85.57 |
+| only the hidden layers' biases | 87.18 |
+| times the honest standard deviation to the power 2 / 1 / 0.5 | 85.43 / 85.59 / 85.23 |
+| the same, power -0.5 / -1 / -2 | 85.25 / 84.69 / 85.69 |
+
+The power -1 became `scaled-split-shift`. It added 0.1 to 0.6 points on each of the three held-out seeds.
+
+### Read, not run
+
+- **Decoy rows.** The regression leaves out `int(0.15 f)` more rows than the group, which is none below 70 workers
+  and 3 at 256. It also uses rows at full strength whatever their trust. Dedicated decoys were not tried.
+- **Exhausting the passes.** A pass penalizes only ratios above 0.7 of the largest, and there are 6 passes. Decoys with
+  graded ratios could use them up, but the norm limit appears to keep one worker's ratio too low.
