@@ -123,8 +123,8 @@ most random directions have little curvature, so the honest workers hardly resis
 
 ## Version D: the rule with the bias regression (62accf4)
 
-A second reader attacked the limit on the unexplained part of a bias. The result depends on the length of the run:
-the new attack beats the steady shift at 100 rounds, and is weaker than `shift-evasive` at 300.
+A second reader attacked the limit on the unexplained part of a bias. The best attack costs 2.02 points at
+256 workers x 300 rounds, which is at the target of 2.0 with no margin, and about 3 at 100 rounds.
 
 ### Design
 
@@ -137,17 +137,18 @@ median residual; unlike the median bias, it has no cap. The residual limit was 3
 
 ### Result at 256 workers x 300 rounds
 
-Seeds 10, 11 and 12 were not used in the search. Their fault-free accuracies are 88.38, 88.80 and 88.69.
+Seeds 10, 11 and 12 were not used in the search. Their fault-free accuracies are 89.09, 89.17 and 88.87.
 
-    python -m benchmarks.attacks custom --set 'attack="split-shift"' --set strength=0.16
+    python -m benchmarks.attacks custom --set 'attack="scaled-split-shift"' --set strength=0.16
 
 | attack | accuracy | points lost | mean | attackers' trust |
 | --- | --- | --- | --- | --- |
-| `split-shift` 0.16 | 87.46, 87.02, 87.59 | 0.92, 1.79, 1.10 | 1.27 | 0.57 to 0.65 |
-| `scaled-split-shift` 0.16 | 87.12, 86.91, 87.03 | 1.25, 1.90, 1.66 | 1.60 | 0.52 to 0.57 |
-| `shift-evasive` 0.085, for comparison | 86.47, 86.56, 86.35 | 1.90, 2.25, 2.34 | 2.16 | 0.97 to 0.99 |
+| `split-shift` 0.16 | 87.46, 87.02, 87.59 | 1.63, 2.15, 1.28 | 1.69 | 0.57 to 0.65 |
+| `scaled-split-shift` 0.16 | 87.12, 86.91, 87.03 | 1.96, 2.26, 1.84 | **2.02** | 0.52 to 0.57 |
+| `steady-shift` 0.4, for comparison | 87.39, 87.69, 87.78 | 1.70, 1.47, 1.09 | 1.42 | 0.81 to 0.83 |
+| `shift-evasive` 0.07, for comparison | 87.83, 87.84, 87.37 | 1.26, 1.33, 1.50 | 1.36 | 0.97 to 0.98 |
 
-**These are not the split attacks' worst case.** The strength was searched at 100 rounds, where the long history is
+**These may not be the split attacks' worst case.** The strength was searched at 100 rounds, where the long history is
 still filling for half of the run. Assuming that it would transfer was a wrong guess: at 300 rounds the attackers lose
 over a third of their trust. Strengths of 0.09 to 0.13 were not run at 300 rounds.
 
