@@ -66,6 +66,8 @@ SUITES = {
         _attack("shift-constant", 0.06, "added to own update", is_camouflaged=True),
         _attack("shift-evasive", 0.07),
         _attack("steady-shift", 0.4),
+        _attack("split-shift", 0.16),
+        _attack("scaled-split-shift", 0.16),
         _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
     ),
     "long-tail": _vary({"task": "long-tail"}, _NO_ATTACK | _attack("ipm", 0.5, **_LARGEST_SHARDS)),

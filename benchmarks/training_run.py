@@ -104,7 +104,9 @@ def run_worker(config, job, data, index):
     for group in optimizer.param_groups:
         group["lr"] = job.learning_rate or group["lr"]
     class_counts = np.bincount(data.problem.shards[index][1], minlength=task.class_count)
-    criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index))
+    criterion = AdjustedLoss(
+        torch.nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index), worker_count=config.worker_count
+    )
 
     def finish_training(arrays):
         if "padding" in arrays.tensors:

@@ -73,7 +73,8 @@ With the product's filter and encodings, 300 rounds (130 for `cnn`):
 | `mixture`, 16 | 4 | **87.59** | 86.38 |
 
 It was tuned at 64 workers, and the loss at 16 was found last. There a class has one or two holders, and the margin makes
-their gradients larger. The default serves the large fleet. A margin that follows the number of a class's holders was not tried.
+their gradients larger; half of it was as bad (86.5). It was first left in for the large fleet's sake, until held-out seeds
+put 16 workers 3.6 points behind the baseline. It now rises linearly from 16 to 64 workers. No size in between was run.
 
 ## Other ideas
 

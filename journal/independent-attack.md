@@ -16,7 +16,7 @@ mixture task with 64 workers, 100 rounds and seed 0. Each is one run. The fault-
 ## Result on version C
 
 The target of 2.0 points is missed at 64 workers.
-`python -m benchmarks.independent_attacks` runs the three attacks at 256 workers.
+The suites of `python -m benchmarks.attacks` run the three attacks.
 
 | attack | workers x rounds | seeds | points lost |
 | --- | --- | --- | --- |

@@ -35,7 +35,7 @@ def test_kernels_match_pytorch(name, second_moment, is_frozen, batch_count):
     (inputs, labels), generator = task.get_shard(0), np.random.default_rng(0)
     samples = generator.integers(len(labels), size=(5, batch_count, 16))
     counts = labels.bincount(minlength=task.class_count)
-    criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts)
+    criterion = AdjustedLoss(torch.nn.CrossEntropyLoss(), counts, worker_count=256)
 
     expected = task.create_model()
     optimizer = torch.optim.SGD(expected.parameters(), 0.01, momentum=0.9, weight_decay=0.01)
@@ -54,7 +54,15 @@ def test_kernels_match_pytorch(name, second_moment, is_frozen, batch_count):
     network = Network(task.create_model(), inputs.shape[1:], 16)
     values = network.initial_parameters, network.initial_statistics
     state, shard = Optimizer(optimizer_name, 0.01, len(values[0]), second_moment), (inputs.numpy(), labels.numpy())
-    network.train(shard, samples, *values, state, 0.01, adjustment=compute_adjustment(counts), is_frozen=is_frozen)
+    network.train(
+        shard,
+        samples,
+        *values,
+        state,
+        0.01,
+        adjustment=compute_adjustment(counts, worker_count=256),
+        is_frozen=is_frozen,
+    )
     for key, tensor in network.load(*values).state_dict().items():
         if tensor.is_floating_point():
             torch.testing.assert_close(tensor, expected.state_dict()[key], rtol=0, atol=1e-4)

@@ -48,7 +48,9 @@ class Trainer:
         self._criterion = torch.nn.CrossEntropyLoss()
         if options.adjusted_loss:
             class_counts = np.bincount(data.problem.shards[index][1], minlength=data.task.class_count)
-            self._criterion = AdjustedLoss(self._criterion, class_counts, data.task.get_reference_prior(index))
+            self._criterion = AdjustedLoss(
+                self._criterion, class_counts, data.task.get_reference_prior(index), worker_count=len(data.class_counts)
+            )
 
     def iterate_steps(self, round_number, weights):
         """Takes one optimizer step per iteration, starting from `weights`."""

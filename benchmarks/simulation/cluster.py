@@ -71,7 +71,12 @@ class Simulation:
         for worker in self.attack.attackers:
             self._shards[worker] = self.attack.corrupt_shard(self, worker)
         self._adjustments = [
-            compute_adjustment(np.bincount(labels, minlength=len(prior)), prior, strength=scenario.adjustment_strength)
+            compute_adjustment(
+                np.bincount(labels, minlength=len(prior)),
+                prior,
+                worker_count=scenario.worker_count,
+                strength=scenario.adjustment_strength,
+            )
             for (_, labels), prior in zip(self._shards, problem.reference_priors, strict=True)
         ]
         self._slowdown_indices = problem.get_slowdown_indices(scenario.seed)

@@ -5,20 +5,25 @@ from pullpush.algorithm.adjusted_loss import compute_adjustment
 
 
 def test_shard_with_the_reference_prior_is_not_adjusted():
-    offsets, margin = compute_adjustment([900, 90, 10], [0.9, 0.09, 0.01])
+    offsets, margin = compute_adjustment([900, 90, 10], [0.9, 0.09, 0.01], worker_count=256)
     assert np.ptp(offsets) < 1e-6
     assert margin == pytest.approx(0, abs=1e-9)
 
 
 def test_offsets_follow_the_counts_and_are_finite_for_absent_classes():
-    offsets, margin = compute_adjustment([900, 100, 0])
+    offsets, margin = compute_adjustment([900, 100, 0], worker_count=256)
     assert offsets[0] > offsets[1] > offsets[2] > -5
     assert 0 < margin < offsets[0] - offsets[2]
     assert not compute_adjustment([900, 100, 0], strength=0).offsets.any()
 
 
+def test_margin_rises_with_the_fleet_from_zero():
+    margins = [compute_adjustment([9, 1, 0], worker_count=count).margin for count in (1, 16, 40, 64, 1000)]
+    assert 0 == margins[0] == margins[1] < margins[2] < margins[3] == margins[4]
+
+
 def test_reference_may_lack_a_class_that_the_shard_lacks():
-    offsets, margin = compute_adjustment([9, 1, 0, 0], [10, 10, 10, 0])
+    offsets, margin = compute_adjustment([9, 1, 0, 0], [10, 10, 10, 0], worker_count=256)
     assert offsets[2] == offsets[3] and np.isfinite(margin)
 
 

@@ -204,7 +204,7 @@ def test_compiled_model_has_the_names_of_the_original():
 
 
 def test_adjusted_loss_asks_for_a_larger_margin_on_rare_classes():
-    criterion = AdjustedLoss(nn.CrossEntropyLoss(reduction="none"), torch.tensor([90, 10, 0]))
+    criterion = AdjustedLoss(nn.CrossEntropyLoss(reduction="none"), torch.tensor([90, 10, 0]), worker_count=256)
     common, rare, absent = criterion(torch.zeros(3, 3), torch.arange(3))
     assert common < rare < absent < float("inf")
     torch.testing.assert_close(criterion(torch.zeros(1, 3, 2), torch.tensor([[0, 1]])), torch.tensor([[common, rare]]))

@@ -12,7 +12,8 @@ from pullpush.algorithm.kernels import Floats
 
 STRENGTH = 0.85
 _RATIO_FLOOR = 0.1  # bounds an absent class's offset
-_MARGIN_FRACTION = 0.7
+# The margin rises between these fleet sizes. In a small fleet, few workers hold a class, and a margin costs accuracy.
+_MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS = (16, 64), (0.0, 0.7)
 
 
 class Adjustment(NamedTuple):
@@ -23,13 +24,17 @@ class Adjustment(NamedTuple):
 
 
 def compute_adjustment(
-    class_counts: ArrayLike, reference_counts: ArrayLike | None = None, *, strength: float = STRENGTH
+    class_counts: ArrayLike,
+    reference_counts: ArrayLike | None = None,
+    *,
+    worker_count: int = 1,
+    strength: float = STRENGTH,
 ) -> Adjustment:
     """Returns offsets of `strength * log(local prior / reference prior)`, and a margin that is zero without skew.
 
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies that the model should expect; without them, classes are equally frequent. The offsets favor a sample's
-    own class on average, which makes the loss too easy; the margin takes most of that advantage back.
+    own class on average, which makes the loss too easy; in a large fleet, the margin takes most of that back.
     """
     counts = np.asarray(class_counts, np.float64)
     reference = np.ones_like(counts) if reference_counts is None else np.asarray(reference_counts, np.float64)
@@ -43,4 +48,5 @@ def compute_adjustment(
         raise ValueError(f"class_counts has samples of class {missing[0]}, so its reference count must be positive")
     prior, reference_prior = counts / counts.sum(), reference / reference.sum()
     offsets = strength * np.log(prior / np.where(counts > 0, reference_prior, 1) + _RATIO_FLOOR)
-    return Adjustment(offsets.astype(np.float32), _MARGIN_FRACTION * float((prior - reference_prior) @ offsets))
+    margin_fraction = np.interp(worker_count, _MARGIN_WORKER_COUNTS, _MARGIN_FRACTIONS)
+    return Adjustment(offsets.astype(np.float32), float(margin_fraction * ((prior - reference_prior) @ offsets)))

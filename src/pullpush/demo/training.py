@@ -74,7 +74,9 @@ def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_
     model = task.create_model()
     optimizer = task.create_optimizer(model)
     class_counts = labels.bincount(minlength=task.class_count)
-    criterion = AdjustedLoss(nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index))
+    criterion = AdjustedLoss(
+        nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index), worker_count=config.worker_count
+    )
     round_number, slowdown, awake_since, has_corrupted = 0, 1.0, 0.0, False
 
     def corrupt_upload(arrays: ArrayWorker) -> None:

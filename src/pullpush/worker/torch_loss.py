@@ -14,7 +14,8 @@ class AdjustedLoss(nn.Module):
 
     `class_counts[k]` is the number of samples of class k in this worker's shard. `reference_counts` are the counts or
     frequencies in all shards together or, if a sample shows which site it is from, in the shards of this worker's site.
-    Without them, the model is trained for equally frequent classes.
+    Without them, the model is trained for equally frequent classes. `worker_count`, the size of the fleet, adds a
+    margin that gains accuracy with more than 16 workers.
     """
 
     def __init__(
@@ -22,10 +23,12 @@ class AdjustedLoss(nn.Module):
         criterion: Callable[[Tensor, Tensor], Tensor],
         class_counts: ArrayLike,
         reference_counts: ArrayLike | None = None,
+        *,
+        worker_count: int = 1,
     ) -> None:
         super().__init__()
         self.criterion = criterion
-        offsets, self._margin = compute_adjustment(class_counts, reference_counts)
+        offsets, self._margin = compute_adjustment(class_counts, reference_counts, worker_count=worker_count)
         self._offsets, self._classes = torch.from_numpy(offsets), torch.arange(len(offsets))
 
     def forward(self, logits: Tensor, targets: Tensor) -> Tensor:
