@@ -89,6 +89,12 @@ encodings, seed 0, one run each; in parentheses, the accuracy at half of the run
 The final accuracies differ by little more than their noise. The choice is the middle of the stable region, and it lowers
 the amplification of a persistent attack from 11 to 8.5.
 
+On held-out seeds the gaps at 256 workers went from 1.20 to 0.80 on `mixture`, from 1.35 to 1.16 on `long-tail` (now with
+the stricter filter and the share cap), and from 3.80 to **4.07** on `cnn`. The CNN's gains at 64 workers, where it reached
+84 to 84.6 in 200 rounds with a plain mean and an early freeze, did not carry over. At 256 workers and seed 0 it reached 82.5
+with momentum 0.9 and decay 0.97, 83.4 when frozen from 0.2, and 83.6 with the plain mean too. Its final models are sharp
+(top eigenvalue 48). Why 256 workers are worse than 64 there is open; each passes over its shard four times a round.
+
 ## Tuning the baseline
 
 | Task | Learning rate / weight decay: accuracy |
