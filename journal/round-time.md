@@ -79,7 +79,10 @@ finiteness pass over the whole array, costs 3 ms more. Plain TCP differs by a fa
 ## The deadline again
 
 With 1.0 in place of 1.03 x the median (quarter layout, 4 rounds each): round 15.17 to 14.80 s, utilization 85.4 to 86.9%,
-steps 464 to 461, committed steps per second +1.8%, with one late worker. 1.01 was chosen, and has not been measured itself.
+steps 464 to 461, committed steps per second +1.8%, with one late worker. 1.01 was chosen. Its one run, at
+134d2eb on other machines and another seed, did not confirm the gain: 15.1 s, 84.9%, 450 steps and a sync time of 2.7 s in place
+of 2.1. Link rates were not measured there, and the output of the alternated runs against `baseline` that would have told code
+from machines was lost to a timeout. A regression since 588b7c9 is not ruled out.
 
 ## A site with slow links
 
@@ -108,5 +111,5 @@ from 12.8 to 5.6 s, the rounds from 38 to 32 s, and `verify` only from 8.3 to 7.
 
 ## Not measured yet
 
-The 256-worker runs at 13 and 44 s since the pipeline, alternated runs against `baseline` on separate machines, a lossy site,
-and a crowd of joiners. Comparisons with other systems are in peer-benchmarks.md.
+The 256-worker runs at 13 and 44 s since the pipeline, and alternated runs against `baseline` on separate machines.
+Comparisons with other systems are in peer-benchmarks.md.
