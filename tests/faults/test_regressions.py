@@ -13,13 +13,17 @@ from tests.faults.history import Answered, StatusRead
 from tests.faults.injector import inject_fault
 
 
+def pause_worker_between_seal_and_commit(cluster):
+    cluster.stop_at_point("replica-0", "preparing")
+    cluster.stop_at_point("replica-1", "preparing")
+    cluster.pause("worker-0")
+    cluster.start("replica-0", "replica-1")
+
+
 def test_worker_paused_across_two_commits_is_not_told_that_its_included_update_was_late(tmp_path):
     with FaultCluster(tmp_path, is_uniform=True) as cluster:
         cluster.start_all()
-        cluster.stop_at_point("replica-0", "preparing")
-        cluster.stop_at_point("replica-1", "preparing")
-        cluster.pause("worker-0")
-        cluster.start("replica-0", "replica-1")
+        pause_worker_between_seal_and_commit(cluster)
         cluster.wait_for_rounds(3)
         cluster.start("worker-0")
         cluster.wait_until_healthy()
@@ -29,10 +33,7 @@ def test_worker_paused_across_two_commits_is_not_told_that_its_included_update_w
 def test_worker_paused_across_a_snapshot_and_a_change_of_leader_is_told_its_outcome(tmp_path):
     with FaultCluster(tmp_path, is_uniform=True, snapshot_interval=2) as cluster:
         cluster.start_all()
-        cluster.stop_at_point("replica-0", "preparing")
-        cluster.stop_at_point("replica-1", "preparing")
-        cluster.pause("worker-0")
-        cluster.start("replica-0", "replica-1")
+        pause_worker_between_seal_and_commit(cluster)
         cluster.wait_for_rounds(5)
         cluster.kill(cluster.get_leader())
         cluster.wait_for_rounds(2)
