@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pullpush
 from benchmarks.sync_round import create_tensors, start_workers
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 
 

@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 import typer
 
-from pullpush.cli.topology import create_server_process
+from pullpush.cli.launch.topology import create_server_process
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
 from tests.faults.instruments import POINTS

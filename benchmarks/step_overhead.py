@@ -20,7 +20,7 @@ from torch import nn
 
 from benchmarks.resnet import create_resnet50
 from pullpush import Worker, save_model
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.demo.tasks import TASKS
 from pullpush.worker.torch_tensors import (

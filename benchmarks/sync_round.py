@@ -30,9 +30,9 @@ import psutil
 
 import pullpush
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.history import History
-from pullpush.cli.local_cluster import LocalCluster
-from pullpush.cli.topology import plan_servers
+from pullpush.cli.inspection.history import History
+from pullpush.cli.launch.topology import plan_servers
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.protocol.credentials import create_credentials

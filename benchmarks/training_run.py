@@ -27,7 +27,7 @@ import torch
 import pullpush
 from benchmarks.sync_round import load_config, print_figures, summarize
 from benchmarks.training_workload import StepPacer, TrainingData, get_relative_slowdown
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 from pullpush.demo.tasks import TASKS

@@ -12,7 +12,7 @@ vote twice in a term, or elect a leader that lacks a committed entry.
 | Ask the operator each time | A replaced machine would wait until morning. |
 | Ask the peers, and then the replicas | Chosen. |
 
-A wrapper process (`cli/etcd_member.py`) decides. If a peer serves a linearizable read, the cluster has a quorum without
+A wrapper process (`cli/launch/etcd_member.py`) decides. If a peer serves a linearizable read, the cluster has a quorum without
 this member, so the wrapper removes the old id, adds a learner and promotes it once etcd accepts that. If no peer does,
 silence cannot tell a new cluster from a lost one, but the replicas can: a round is exposed only once a majority of them
 hold its record. The member bootstraps only while a majority answer and none has a head.

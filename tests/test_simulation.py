@@ -8,7 +8,7 @@ from benchmarks.simulation.problem import Scenario
 from pullpush import Worker
 from pullpush.algorithm.adjusted_loss import compute_adjustment
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.demo.tasks import create_task
 from pullpush.worker.torch_batch_norm import BatchNormFreezer

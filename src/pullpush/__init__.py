@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RunFailedError, UnavailableError
 
 if TYPE_CHECKING:
-    from pullpush.cli.evaluator import evaluate_commits
+    from pullpush.cli.inspection.evaluator import evaluate_commits
     from pullpush.client import Client
     from pullpush.protocol.model_file import save_model
     from pullpush.worker.array_worker import ArrayWorker, load_worker_config
@@ -34,7 +34,7 @@ _MODULES = {
     "ArrayWorker": "worker.array_worker",
     "Client": "client",
     "Worker": "worker.torch_worker",
-    "evaluate_commits": "cli.evaluator",
+    "evaluate_commits": "cli.inspection.evaluator",
     "load_worker_config": "worker.array_worker",
     "save_model": "protocol.model_file",
 }

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from pullpush.cli.local_cluster import PortReservations
+from pullpush.cli.local.local_cluster import PortReservations
 from pullpush.protocol.store import Store
 
 PULLPUSH = [sys.executable, "-m", "pullpush.cli"]

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from pullpush import save_model
-from pullpush.cli.bundles import load_certificate
+from pullpush.cli.deploy.bundles import load_certificate
 from pullpush.client import Client
 from pullpush.config import Config
 from tests.cli.commands import (

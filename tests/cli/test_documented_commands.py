@@ -9,8 +9,8 @@ import msgspec
 import pytest
 import typer
 
+from pullpush.cli.launch.processes import ManagedProcess
 from pullpush.cli.main import app
-from pullpush.cli.processes import ManagedProcess
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
 from tests.cli.commands import PULLPUSH, SCRIPT, read_rounds, reserve_port_range

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from pullpush import ArrayWorker, Client, ConfigError, save_model
-from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.etcd_member import request_reset
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
+from pullpush.cli.launch.etcd_member import request_reset
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from tests.cli.commands import run_pullpush, wait_until
 

@@ -10,10 +10,10 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from pullpush.cli.initial_model import conform_tensors
-from pullpush.cli.launch_record import parse_finish_by
-from pullpush.cli.local_cluster import LOOPBACK, PortReservations, plan_worker_groups
-from pullpush.cli.supervisor import Supervisor
+from pullpush.cli.launch.initial_model import conform_tensors
+from pullpush.cli.launch.supervisor import Supervisor
+from pullpush.cli.local.launch_record import parse_finish_by
+from pullpush.cli.local.local_cluster import LOOPBACK, PortReservations, plan_worker_groups
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import TensorSpec
 
@@ -91,7 +91,7 @@ def test_a_port_is_reserved_once_and_never_while_in_use():
 
 def test_log_on_a_full_disk_does_not_raise():
     with open("/dev/full", "wb") as file:
-        code = "from pullpush.cli.processes import log_event; log_event('started')"
+        code = "from pullpush.cli.launch.processes import log_event; log_event('started')"
         assert subprocess.run([sys.executable, "-c", code], stderr=file).returncode == 0
 
 
@@ -111,7 +111,7 @@ class ExitingProcess:
 
 def test_supervisor_backs_off_and_forgets_failures_after_a_stable_period(monkeypatch):
     clock, messages = [0.0], []
-    monkeypatch.setattr("pullpush.cli.supervisor.time", type("Clock", (), {"monotonic": lambda: clock[0]}))
+    monkeypatch.setattr("pullpush.cli.launch.supervisor.time", type("Clock", (), {"monotonic": lambda: clock[0]}))
     finished, failing = ExitingProcess("finished", 0), ExitingProcess("failing", 3)
     supervisor = Supervisor([finished, failing], messages.append)
     while len(messages) < 9:

@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from pullpush import ArrayWorker, save_model
-from pullpush.cli.local_cluster import LocalCluster
-from pullpush.cli.preflight import (
+from pullpush.cli.deploy.preflight import (
     check_certificates,
     check_deadline,
     check_disks,
     check_placement,
     estimate_replica_bytes,
 )
-from pullpush.cli.survey import Survey
-from pullpush.cli.topology import plan_servers
+from pullpush.cli.inspection.survey import Survey
+from pullpush.cli.launch.topology import plan_servers
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.protocol.credentials import create_credentials
 from pullpush.protocol.layout import Layout, TensorSpec

@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from pullpush import save_model
-from pullpush.cli.processes import ManagedProcess
+from pullpush.cli.launch.processes import ManagedProcess
 from pullpush.config import Config
 from tests.faults import marks, workload
 from tests.faults.checker import Evidence, find_violations

@@ -7,10 +7,10 @@ import time
 import psutil
 
 from pullpush import Client, save_model
-from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.etcd_member import request_reset
-from pullpush.cli.local_cluster import LOOPBACK, PortReservations
-from pullpush.cli.topology import create_server_process, plan_servers
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
+from pullpush.cli.launch.etcd_member import request_reset
+from pullpush.cli.launch.topology import create_server_process, plan_servers
+from pullpush.cli.local.local_cluster import LOOPBACK, PortReservations
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.protocol.credentials import create_credentials
 from tests.faults import marks

@@ -8,7 +8,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from pullpush.cli.processes import ManagedProcess
+from pullpush.cli.launch.processes import ManagedProcess
 
 NAMESPACE_COMMAND = ("unshare", "--user", "--map-root-user", "--net")
 """Prefix for the process that creates a Network."""

@@ -8,7 +8,7 @@ import random
 
 import msgspec
 
-from pullpush.cli.local_cluster import LOOPBACK
+from pullpush.cli.local.local_cluster import LOOPBACK
 from pullpush.protocol.concurrency import LoopThread, race
 
 

@@ -10,9 +10,9 @@ from pathlib import Path
 import torch
 
 from pullpush import Client, Worker
-from pullpush.cli.evaluator import evaluate_record
 from pullpush.cli.inspect_commands import archive
-from pullpush.cli.run_files import RunFiles
+from pullpush.cli.inspection.evaluator import evaluate_record
+from pullpush.cli.inspection.run_files import RunFiles
 from tests.pytorch.training import create_batches, create_classifier, run_workers, start_cluster, take_step
 
 ATTACKER, ABSENT_WORKER = 0, 11

@@ -5,8 +5,8 @@ import pytest
 import torch
 
 import pullpush
-from pullpush.cli.local_cluster import LocalCluster
-from pullpush.cli.monitor import write_failure_file
+from pullpush.cli.inspection.monitor import write_failure_file
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 
 

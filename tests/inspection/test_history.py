@@ -5,10 +5,10 @@ import html.parser
 import pytest
 from msgspec.structs import replace
 
-from pullpush.cli.history import History, LeftOutWorker
-from pullpush.cli.report import render_report
-from pullpush.cli.run_files import RunFiles
-from pullpush.cli.summary import describe_record, summarize_history
+from pullpush.cli.inspection.history import History, LeftOutWorker
+from pullpush.cli.inspection.report import render_report
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.inspection.summary import describe_record, summarize_history
 from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, SealedContribution
 
 MARKUP = '<script>alert("x")</script>'

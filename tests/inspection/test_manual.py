@@ -14,7 +14,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import pullpush
-from pullpush.cli.local_cluster import LocalCluster, PortReservations
+from pullpush.cli.local.local_cluster import LocalCluster, PortReservations
 from pullpush.config import RunSettings
 from tests.cli.commands import run_pullpush, start_pullpush, wait_until
 from tests.pytorch.training import run_workers

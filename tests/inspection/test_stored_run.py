@@ -10,9 +10,9 @@ import torch
 from typer.testing import CliRunner
 
 import pullpush
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.inspection.summary import write_run_outputs
 from pullpush.cli.main import app
-from pullpush.cli.run_files import RunFiles
-from pullpush.cli.summary import write_run_outputs
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from tests.inspection.create_stored_run import ABSENT_WORKER, ATTACKER, create_model
 from tests.pytorch.training import create_batches, create_classifier

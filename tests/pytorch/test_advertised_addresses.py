@@ -9,7 +9,7 @@ import torch
 from msgspec.structs import replace
 
 from pullpush import Worker
-from pullpush.cli.local_cluster import LOOPBACK, LocalCluster, PortReservations
+from pullpush.cli.local.local_cluster import LOOPBACK, LocalCluster, PortReservations
 from pullpush.config import Config, RunSettings
 from tests.pytorch.training import create_batches, create_classifier, read_records, save_module, take_step
 

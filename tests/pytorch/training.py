@@ -8,7 +8,7 @@ from torch import nn
 
 from pullpush import Client, save_model
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.worker.torch_tensors import convert_to_array, convert_to_tensor, describe_tensors, get_tensors
 

@@ -6,7 +6,7 @@ import numpy as np
 
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
-from pullpush.cli.local_cluster import plan_worker_groups
+from pullpush.cli.local.local_cluster import plan_worker_groups
 from pullpush.config import ClusterFile, Config, RunSettings, ServerSpec
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ContributionHeader, Receipt

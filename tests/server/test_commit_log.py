@@ -8,8 +8,8 @@ from base64 import b64encode
 import msgspec
 import pytest
 
-from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.protocol.credentials import OPERATOR
 from pullpush.protocol.records import Commit, Record

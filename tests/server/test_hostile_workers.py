@@ -12,7 +12,7 @@ import pytest
 import pullpush
 from pullpush.algorithm.codec import encode
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.local_cluster import LocalCluster
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import Config, RunSettings
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import transport as transport_module

@@ -13,7 +13,7 @@ import typer
 from pullpush.errors import ConfigError
 
 if TYPE_CHECKING:
-    from pullpush.cli.run_files import RunFiles
+    from pullpush.cli.inspection.run_files import RunFiles
     from pullpush.client import Client
     from pullpush.protocol.records import Record
 
@@ -24,7 +24,7 @@ _DEFAULT_RUN = Path("cluster.toml")
 
 def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
     """Show the round, the estimated finish and what the run is waiting for."""
-    from pullpush.cli.overview import format_overview, read_overview
+    from pullpush.cli.inspection.overview import format_overview, read_overview
 
     with _open_run(run, timeout_seconds=5) as (client, files):
         overview, _ = read_overview(client, files)
@@ -38,7 +38,7 @@ def log(
     as_json: AsJson = False,
 ) -> None:
     """Print one line per commit, with the workers that were filtered, down-weighted or refused."""
-    from pullpush.cli.summary import describe_record
+    from pullpush.cli.inspection.summary import describe_record
 
     with _open_run(run) as (client, _):
         for record in client.follow_commits(first) if follow else client.get_records(first):
@@ -75,7 +75,7 @@ def archive(
     as_json: AsJson = False,
 ) -> None:
     """Copy every committed round to a directory that the other commands can read with no server up."""
-    from pullpush.cli.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, RunFiles
+    from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, RunFiles
     from pullpush.protocol.files import write_durably
 
     with _open_run(run) as (client, files), _explain_write_errors(directory):
@@ -114,7 +114,7 @@ def report(
     as_json: AsJson = False,
 ) -> None:
     """Write one self-contained HTML page about the run so far."""
-    from pullpush.cli.report import write_report
+    from pullpush.cli.inspection.report import write_report
 
     with _open_run(run) as (client, files), _explain_write_errors(output):
         summary = write_report(client, files, output)
@@ -127,7 +127,7 @@ def metrics(
     listen_host: Annotated[str, typer.Option(help="The address to serve on, without TLS.")] = "127.0.0.1",
 ) -> None:
     """Print the run's Prometheus metrics, or serve them."""
-    from pullpush.cli.metrics import render_metrics, serve_metrics
+    from pullpush.cli.inspection.metrics import render_metrics, serve_metrics
 
     with _open_run(run, timeout_seconds=3) as (client, files):
         if port is None:
@@ -138,7 +138,7 @@ def metrics(
 
 @contextlib.contextmanager
 def _open_run(run: Path, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
-    from pullpush.cli.run_files import RunFiles
+    from pullpush.cli.inspection.run_files import RunFiles
     from pullpush.client import Client
 
     files = RunFiles.locate(run)

@@ -46,8 +46,8 @@ def demo(
     as_json: AsJson = False,
 ) -> None:
     """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers."""
-    from pullpush.cli.demo_run import run_demo
-    from pullpush.cli.local_run import LocalOptions
+    from pullpush.cli.local.demo_run import run_demo
+    from pullpush.cli.local.local_run import LocalOptions
 
     options = LocalOptions(
         command_name="demo",
@@ -83,9 +83,9 @@ def run(
     as_json: AsJson = False,
 ) -> None:
     """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
-    from pullpush.cli.initial_model import write_initial_model
-    from pullpush.cli.local_run import LocalOptions, LocalRun
-    from pullpush.cli.topology import create_worker_processes
+    from pullpush.cli.launch.initial_model import write_initial_model
+    from pullpush.cli.launch.topology import create_worker_processes
+    from pullpush.cli.local.local_run import LocalOptions, LocalRun
 
     options = LocalOptions(
         command_name="run",
@@ -113,9 +113,9 @@ def run(
 
 def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
     """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
-    from pullpush.cli.initial_model import check_initial_model
-    from pullpush.cli.monitor import RunMonitor
-    from pullpush.cli.summary import write_run_outputs
+    from pullpush.cli.inspection.monitor import RunMonitor
+    from pullpush.cli.inspection.summary import write_run_outputs
+    from pullpush.cli.launch.initial_model import check_initial_model
     from pullpush.client import Client
     from pullpush.config import Config
 
@@ -132,7 +132,7 @@ def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
-    from pullpush.cli.monitor import write_failure_file
+    from pullpush.cli.inspection.monitor import write_failure_file
 
     formats = {
         "rounds": "{} rounds",

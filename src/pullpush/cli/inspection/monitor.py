@@ -13,8 +13,8 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from pullpush.cli.exit_codes import CrashLoopError
-from pullpush.cli.run_files import RunFiles
-from pullpush.cli.supervisor import POLL_SECONDS
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.launch.supervisor import POLL_SECONDS
 from pullpush.client import FAILURE_FILE_NAME, Client
 from pullpush.config import Config
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError

@@ -7,7 +7,7 @@ from os import PathLike
 import torch
 from torch import Tensor, nn
 
-from pullpush.cli.run_files import Evaluation, RunFiles
+from pullpush.cli.inspection.run_files import Evaluation, RunFiles
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.layout import Layout

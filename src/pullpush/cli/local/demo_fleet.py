@@ -1,6 +1,6 @@
 """The parent of the demo's workers and evaluator. It forks them after warming up, and again when one dies.
 
-Usage: python -m pullpush.cli.demo_fleet CLUSTER_FILE SCENARIO_JSON
+Usage: python -m pullpush.cli.local.demo_fleet CLUSTER_FILE SCENARIO_JSON
 """
 
 import functools
@@ -12,10 +12,10 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from pullpush.cli.evaluator import evaluate_commits
 from pullpush.cli.exit_codes import CrashLoopError
-from pullpush.cli.supervisor import Supervisor
-from pullpush.cli.topology import MIN_WORKER_NICENESS, get_worker_niceness
+from pullpush.cli.inspection.evaluator import evaluate_commits
+from pullpush.cli.launch.supervisor import Supervisor
+from pullpush.cli.launch.topology import MIN_WORKER_NICENESS, get_worker_niceness
 from pullpush.config import Config
 from pullpush.demo.tasks import Task, create_task
 from pullpush.demo.training import Scenario, prepare_for_fork, train_worker

@@ -10,10 +10,10 @@ from pathlib import Path
 from typing import Self
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.processes import stop_processes
-from pullpush.cli.run_files import CLUSTER_FILE_NAME
-from pullpush.cli.topology import create_server_process, plan_servers
+from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
+from pullpush.cli.launch.processes import stop_processes
+from pullpush.cli.launch.topology import create_server_process, plan_servers
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import create_credentials

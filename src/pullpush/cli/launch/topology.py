@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.cli.processes import ManagedProcess
+from pullpush.cli.launch.processes import ManagedProcess
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.protocol.credentials import OPERATOR, Identity
@@ -59,7 +59,7 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
     module = "pullpush.server"
     if config.servers[name].role == "etcd":
         find_etcd()
-        module = "pullpush.cli.etcd_member"
+        module = "pullpush.cli.launch.etcd_member"
     command = [sys.executable, "-P", "-m", module, str(config.path), name]
     # With an arena per thread, glibc keeps about 20 MB more in an aggregator and 40 MB more in a replica.
     return ManagedProcess(name, command, log_path, {"MALLOC_ARENA_MAX": "1"})

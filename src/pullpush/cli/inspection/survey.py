@@ -4,7 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
-from pullpush.cli.etcd_gateway import EtcdGateway
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import PullPushError
 from pullpush.protocol.credentials import OPERATOR

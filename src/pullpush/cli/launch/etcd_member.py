@@ -2,7 +2,7 @@
 
 An old disk cannot be told from a current one, and a member that forgot its votes and acknowledgements must not vote
 under its old id. journal/etcd-membership.md.
-Usage: python -m pullpush.cli.etcd_member CLUSTER_FILE MEMBER_NAME
+Usage: python -m pullpush.cli.launch.etcd_member CLUSTER_FILE MEMBER_NAME
 """
 
 import asyncio
@@ -19,9 +19,9 @@ from pathlib import Path
 
 from yarl import URL
 
-from pullpush.cli.etcd_gateway import EtcdGateway
-from pullpush.cli.processes import log_event
-from pullpush.cli.topology import find_etcd, get_replica_client_identity
+from pullpush.cli.launch.etcd_gateway import EtcdGateway
+from pullpush.cli.launch.processes import log_event
+from pullpush.cli.launch.topology import find_etcd, get_replica_client_identity
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol import files

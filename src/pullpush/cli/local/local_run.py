@@ -15,14 +15,14 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
-from pullpush.cli.launch_record import LaunchRecord, get_default_directory, parse_finish_by
-from pullpush.cli.local_cluster import LocalCluster
-from pullpush.cli.monitor import RunMonitor, print_message
-from pullpush.cli.processes import ManagedProcess, hold_lock, stop_processes
-from pullpush.cli.run_files import CLUSTER_FILE_NAME
-from pullpush.cli.summary import describe_record, write_run_outputs
-from pullpush.cli.supervisor import Supervisor, create_crash_loop_error
-from pullpush.cli.topology import get_worker_name
+from pullpush.cli.inspection.monitor import RunMonitor, print_message
+from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
+from pullpush.cli.inspection.summary import describe_record, write_run_outputs
+from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
+from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
+from pullpush.cli.launch.topology import get_worker_name
+from pullpush.cli.local.launch_record import LaunchRecord, get_default_directory, parse_finish_by
+from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError

@@ -8,9 +8,9 @@ from datetime import UTC, datetime, timedelta
 
 from msgspec import Struct
 
-from pullpush.cli.history import LEFT_OUT_WINDOW, History, LeftOutWorker, describe_left_out_workers
-from pullpush.cli.run_files import RunFiles
-from pullpush.cli.survey import survey_servers
+from pullpush.cli.inspection.history import LEFT_OUT_WINDOW, History, LeftOutWorker, describe_left_out_workers
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.inspection.survey import survey_servers
 from pullpush.client import Client, read_failure_file
 from pullpush.config import Config
 from pullpush.errors import UnavailableError

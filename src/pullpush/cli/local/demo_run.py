@@ -6,11 +6,11 @@ from typing import Any
 
 import msgspec
 
-from pullpush.cli.initial_model import conform_tensors
-from pullpush.cli.local_run import LocalOptions, LocalRun
-from pullpush.cli.processes import ManagedProcess
-from pullpush.cli.report import write_report
-from pullpush.cli.run_files import RunFiles
+from pullpush.cli.inspection.report import write_report
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.launch.initial_model import conform_tensors
+from pullpush.cli.launch.processes import ManagedProcess
+from pullpush.cli.local.local_run import LocalOptions, LocalRun
 from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.demo.attacks import ATTACK_NAMES
@@ -45,7 +45,7 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
             sys.executable,
             "-P",
             "-m",
-            "pullpush.cli.demo_fleet",
+            "pullpush.cli.local.demo_fleet",
             str(path),
             msgspec.json.encode(scenario).decode(),
         ]

@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
-from pullpush.cli.history import History
-from pullpush.cli.run_files import RunFiles
+from pullpush.cli.inspection.history import History
+from pullpush.cli.inspection.run_files import RunFiles
 from pullpush.client import Client
 from pullpush.protocol.files import write_durably
 from pullpush.protocol.records import Record

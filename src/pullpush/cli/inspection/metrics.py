@@ -9,9 +9,9 @@ from prometheus_client import CollectorRegistry, generate_latest, start_http_ser
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from pullpush.cli.history import LEFT_OUT_WINDOW, History
-from pullpush.cli.overview import STATES, Overview, read_overview
-from pullpush.cli.run_files import RunFiles
+from pullpush.cli.inspection.history import LEFT_OUT_WINDOW, History
+from pullpush.cli.inspection.overview import STATES, Overview, read_overview
+from pullpush.cli.inspection.run_files import RunFiles
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
 

@@ -13,9 +13,9 @@ from typing import Literal
 from msgspec import Struct
 
 from pullpush.algorithm.codec import get_encoded_size
-from pullpush.cli.bundles import load_certificate
-from pullpush.cli.initial_model import check_initial_model
-from pullpush.cli.survey import Survey, survey_servers
+from pullpush.cli.deploy.bundles import load_certificate
+from pullpush.cli.inspection.survey import Survey, survey_servers
+from pullpush.cli.launch.initial_model import check_initial_model
 from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError

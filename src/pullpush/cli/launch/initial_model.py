@@ -7,9 +7,9 @@ from pathlib import Path
 
 import numpy as np
 
-from pullpush.cli.processes import ManagedProcess
-from pullpush.cli.supervisor import describe_exit
-from pullpush.cli.topology import get_worker_environment
+from pullpush.cli.launch.processes import ManagedProcess
+from pullpush.cli.launch.supervisor import describe_exit
+from pullpush.cli.launch.topology import get_worker_environment
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays, is_floating

@@ -11,8 +11,8 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from pullpush.cli.history import History
-from pullpush.cli.run_files import Evaluation
+from pullpush.cli.inspection.history import History
+from pullpush.cli.inspection.run_files import Evaluation
 
 _BLUE, _ORANGE, _GREEN, _PURPLE, _GRAY = "#2563eb", "#ea580c", "#059669", "#9333ea", "#6b7280"
 

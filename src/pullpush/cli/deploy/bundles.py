@@ -10,8 +10,8 @@ from pathlib import Path
 from cryptography import x509
 from msgspec.structs import replace
 
-from pullpush.cli.run_files import CLUSTER_FILE_NAME
-from pullpush.cli.topology import get_replica_client_identity, get_worker_indices
+from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
+from pullpush.cli.launch.topology import get_replica_client_identity, get_worker_indices
 from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.protocol import files

@@ -7,10 +7,15 @@ import socket
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from pullpush.cli.bundles import list_host_credentials, list_server_credentials, list_worker_credentials
-from pullpush.cli.processes import ManagedProcess, hold_lock, log_event, stop_lock_holder, stop_processes
-from pullpush.cli.supervisor import Supervisor
-from pullpush.cli.topology import create_server_process, create_worker_processes, get_worker_indices, get_worker_name
+from pullpush.cli.deploy.bundles import list_host_credentials, list_server_credentials, list_worker_credentials
+from pullpush.cli.launch.processes import ManagedProcess, hold_lock, log_event, stop_lock_holder, stop_processes
+from pullpush.cli.launch.supervisor import Supervisor
+from pullpush.cli.launch.topology import (
+    create_server_process,
+    create_worker_processes,
+    get_worker_indices,
+    get_worker_name,
+)
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, RunFailedError
 from pullpush.protocol.concurrency import LoopThread

@@ -6,10 +6,10 @@ from typing import Any
 
 import jinja2
 
-from pullpush.cli.charts import draw_charts
-from pullpush.cli.history import History, describe_left_out_workers
-from pullpush.cli.run_files import RunFiles
-from pullpush.cli.summary import summarize_history
+from pullpush.cli.inspection.charts import draw_charts
+from pullpush.cli.inspection.history import History, describe_left_out_workers
+from pullpush.cli.inspection.run_files import RunFiles
+from pullpush.cli.inspection.summary import summarize_history
 from pullpush.client import Client
 from pullpush.protocol.files import write_durably
 
