@@ -1,0 +1,1 @@
+"""A run on several hosts: `init`, `check`, `server`, `workers` and `stop`."""
