@@ -177,12 +177,18 @@ class ModelWithExtraState(nn.Linear):
         return {"version": 1}
 
 
+class ModelWithExtraTensor(nn.Linear):
+    def get_extra_state(self):
+        return torch.tensor(1)
+
+
 @pytest.mark.parametrize(
     ("model", "message"),
     [
         (nn.LazyLinear(3), "'weight' is uninitialized"),
         (nn.Linear(2, 2, device="meta"), "'weight' is not a dense tensor with data"),
         (ModelWithExtraState(2, 2), "'_extra_state' is not a dense tensor"),
+        (ModelWithExtraTensor(2, 2), "'_extra_state' is not a parameter or a buffer"),
         (nn.Linear(2, 2, dtype=torch.complex64), "complex64 .* unsupported dtype"),
         (nn.Linear(2, 2).requires_grad_(False), "0 trainable parameters"),
     ],

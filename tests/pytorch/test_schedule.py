@@ -63,7 +63,7 @@ def test_rates_follow_partial_repeated_and_missed_rounds(name, unit):
     for schedule_round, step_count in [(0, 5), (0, 2), (1, 3), (1, 5), (2, 5), (7, 5), (9, 5)]:
         schedule.begin_round(schedule_round)
         for step in range(step_count):
-            schedule.begin_step(schedule_round, step)
+            schedule.begin_step(step)
             assert get_options(optimizer) == expected[5 * schedule_round + step if unit == "step" else schedule_round]
             optimizer.step()
             scheduler.step()
@@ -82,6 +82,54 @@ def test_scheduler_as_long_as_all_steps_counts_steps_without_a_call():
     optimizer = create_optimizer()
     Schedule(optimizer, SCHEDULERS["one-cycle"](optimizer), None, rounds=10, local_steps=5).begin_round(4)
     assert get_options(optimizer) == list_expected_options("one-cycle")[20]
+
+
+@pytest.mark.parametrize("name", SCHEDULERS)
+@pytest.mark.parametrize(("unit", "saved_position"), [("round", 4), ("round", 2), ("step", 12), ("step", 23)])
+def test_scheduler_from_a_checkpoint_continues_at_the_committed_round(name, unit, saved_position):
+    saved_optimizer, optimizer = create_optimizer(), create_optimizer()
+    saved_scheduler, scheduler = SCHEDULERS[name](saved_optimizer), SCHEDULERS[name](optimizer)
+    for _ in range(saved_position):
+        saved_optimizer.step()
+        saved_scheduler.step()
+    optimizer.load_state_dict(saved_optimizer.state_dict())
+    scheduler.load_state_dict(saved_scheduler.state_dict())
+    schedule = Schedule(optimizer, scheduler, unit, rounds=10, local_steps=5)
+    for schedule_round in (4, 4, 5):
+        schedule.begin_round(schedule_round)
+    assert get_options(optimizer) == list_expected_options(name)[25 if unit == "step" else 5]
+
+
+def test_scheduler_that_is_ahead_of_the_run_is_refused():
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["cosine"](optimizer)
+    for _ in range(9):
+        optimizer.step()
+        scheduler.step()
+    with pytest.raises(ConfigError, match="has already counted 9 rounds, but the run has completed 0"):
+        Schedule(optimizer, scheduler, "round", rounds=10, local_steps=2).begin_round(0)
+
+
+@pytest.mark.parametrize("name", ["cosine", "one-cycle"])
+@pytest.mark.parametrize(("call_count", "message"), [(0, "600 rounds"), (1, "3,000 steps")])
+def test_scheduler_that_ends_before_the_run_is_refused_at_the_first_step(name, call_count, message):
+    """Past its end, a cosine rises again and a one-cycle schedule raises ValueError."""
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS[name](optimizer)
+    schedule = Schedule(optimizer, scheduler, None, rounds=600, local_steps=5)
+    schedule.begin_round(0)
+    for _ in range(call_count):
+        scheduler.step()
+    with pytest.raises(ConfigError, match=f"length is 50, but the run has {message}"):
+        schedule.infer_unit()
+
+
+def test_call_with_a_fractional_epoch_is_refused():
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["warm-restarts"](optimizer)
+    Schedule(optimizer, scheduler, None, rounds=10, local_steps=5)
+    with pytest.raises(ConfigError, match="with an argument"):
+        scheduler.step(0.25)
 
 
 def infer_from_calls(call_counts):

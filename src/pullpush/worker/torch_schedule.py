@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Literal
 
 import torch
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, ReduceLROnPlateau
 
 from pullpush.errors import ConfigError
 
@@ -14,6 +14,7 @@ Scheduler = LRScheduler | Callable[[int], float]
 SchedulerUnit = Literal["round", "step"]
 
 _MAX_IRREGULAR_STEP_COUNT = 8
+_UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
 
 def check_scheduler(optimizer: torch.optim.Optimizer, scheduler: Scheduler | None, unit: SchedulerUnit | None) -> None:
@@ -35,7 +36,8 @@ class Schedule:
     """Positions a scheduler at `schedule_round`, or at `schedule_round * local_steps + step_count`.
 
     Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select it:
-    one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError.
+    one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
+    scheduler that ends before the run or is more than a round ahead of it.
     """
 
     def __init__(
@@ -46,34 +48,38 @@ class Schedule:
         rounds: int,
         local_steps: int,
     ) -> None:
-        self._optimizer, self._scheduler, self._local_steps = optimizer, scheduler, local_steps
-        self._scheduler_class: Any = type(scheduler)
-        length = getattr(scheduler, "total_steps", getattr(scheduler, "T_max", None))
-        self._unit = unit or ("step" if length == rounds * local_steps else None)
-        self._is_inferred = self._unit is None and isinstance(scheduler, LRScheduler)
-        self._position = self._round_position = self._call_count = self._irregular_count = 0
+        if not isinstance(scheduler, LRScheduler):
+            scheduler, unit = _create_scheduler(optimizer, scheduler), unit or "round"
+        self._optimizer, self._scheduler, self._rounds, self._local_steps = optimizer, scheduler, rounds, local_steps
+        self._length = getattr(scheduler, "total_steps", getattr(scheduler, "T_max", None))
+        self._unit = unit or ("step" if self._length == rounds * local_steps else None)
+        self._is_inferred = self._unit is None
+        self._position = self._round_position = _get_position(scheduler)
+        self._schedule_round = self._call_count = self._irregular_count = 0
         self._round_state: Any = None
-        if isinstance(scheduler, LRScheduler):
+        self._scheduler_class: Any = type(scheduler)
+        if scheduler:
             # An instance attribute would end up in the scheduler's state dict, so `step` is replaced in a subclass.
             scheduler.__class__ = type(type(scheduler).__name__, (type(scheduler),), {"step": self._count_call})
 
     def close(self) -> None:
         """Gives `step` back to the scheduler."""
-        if isinstance(self._scheduler, LRScheduler):
+        if self._scheduler:
             self._scheduler.__class__ = self._scheduler_class
 
     def begin_round(self, schedule_round: int) -> None:
         """Sets the rates for the first step of a round, which may be the current round again."""
-        position = schedule_round * (self._local_steps if self._unit == "step" else 1)
-        if not isinstance(self._scheduler, LRScheduler):
-            self._advance(position)
+        if not self._scheduler:
             return
-        if position < self._position:
+        self._schedule_round = schedule_round
+        position = schedule_round * self._get_round_length()
+        if position < self._position and self._round_state:
             scheduler_state, group_options = self._round_state
             self._scheduler.load_state_dict(scheduler_state)
             for group, options in zip(self._optimizer.param_groups, group_options, strict=True):
                 group.update(options)
             self._position = self._round_position
+        self._check_range()
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
             self._advance(position)
@@ -81,39 +87,67 @@ class Schedule:
             {key: group[key] for key in group.keys() - {"params"}} for group in self._optimizer.param_groups
         ]
         self._round_state = copy.deepcopy((self._scheduler.state_dict(), group_options))
-        self._round_position = position
+        self._round_position = self._position
 
-    def infer_unit(self) -> bool:
-        """Call once per optimizer step, before the next batch. Returns True when the unit changes to steps."""
+    def infer_unit(self, batch_step_count: int = 1) -> bool:
+        """Call after each batch that had optimizer steps. Returns True when the unit changes to steps."""
         call_count, self._call_count = self._call_count, 0
         if not self._is_inferred:
             return False
         if self._unit is None:
             self._unit = "step" if call_count else "round"
+            self._check_range()
             return self._unit == "step"
         # A gradient scaler that skips steps causes extra calls, but not for many steps in a row.
-        self._irregular_count = 0 if call_count == 1 else self._irregular_count + 1
+        self._irregular_count = 0 if call_count == batch_step_count else self._irregular_count + 1
         if call_count if self._unit == "round" else self._irregular_count >= _MAX_IRREGULAR_STEP_COUNT:
-            raise ConfigError(
-                "the loop calls scheduler.step(), but not once per optimizer step; size the scheduler in rounds or in "
-                'optimizer steps, and pass scheduler_unit="round" or scheduler_unit="step" to Worker'
-            )
+            raise ConfigError(f"the loop calls scheduler.step(), but not once per optimizer step; {_UNIT_ADVICE}")
         return False
 
-    def begin_step(self, schedule_round: int, step_count: int) -> None:
+    def begin_step(self, step_count: int) -> None:
         """Sets the rates for the step that follows `step_count` steps of the current round."""
-        if self._unit == "step":
-            self._advance(schedule_round * self._local_steps + step_count)
+        if self._scheduler and self._unit == "step":
+            self._advance(self._schedule_round * self._local_steps + step_count)
+
+    def _get_round_length(self) -> int:
+        return self._local_steps if self._unit == "step" else 1
+
+    def _check_range(self) -> None:
+        if self._unit is None:
+            return
+        unit, round_length = self._unit, self._get_round_length()
+        # Past its length, a cosine rises again and a one-cycle schedule raises ValueError.
+        if self._length is not None and self._length < self._rounds * round_length - 1:
+            raise ConfigError(
+                f"the scheduler's length is {self._length:,}, but the run has {self._rounds * round_length:,} {unit}s; "
+                "size it from pullpush.load_worker_config().run"
+            )
+        if self._position > (self._schedule_round + 1) * round_length:
+            raise ConfigError(
+                f"the scheduler has already counted {self._position:,} {unit}s, but the run has completed "
+                f"{self._schedule_round * round_length:,}; pass a new scheduler, which the worker positions"
+            )
 
     def _count_call(self, *arguments: object, **options: object) -> None:
+        if (arguments or options) and self._is_inferred:
+            raise ConfigError(
+                f"the loop calls scheduler.step() with an argument, whose unit is unknown; {_UNIT_ADVICE}"
+            )
         self._call_count += 1
 
     def _advance(self, position: int) -> None:
-        if isinstance(self._scheduler, LRScheduler):
-            for _ in range(self._position, position):
-                self._scheduler_class.step(self._scheduler)
-        elif self._scheduler is not None:
-            factor = self._scheduler(position)
-            for group in self._optimizer.param_groups:
-                group["lr"] = group.setdefault("initial_lr", group["lr"]) * factor
-        self._position = position
+        while self._position < position:
+            self._scheduler_class.step(self._scheduler)
+            self._position += 1
+
+
+def _create_scheduler(optimizer: torch.optim.Optimizer, function: Callable[[int], float] | None) -> LRScheduler | None:
+    # LambdaLR's state dict would include the attributes of any callable but a plain function.
+    return LambdaLR(optimizer, lambda position: function(position)) if function else None
+
+
+def _get_position(scheduler: LRScheduler | None) -> int:
+    """Returns the steps that the scheduler has taken, which is not 0 if the script has loaded a checkpoint."""
+    if isinstance(scheduler, ChainedScheduler):
+        return _get_position(scheduler._schedulers[0])
+    return int(getattr(scheduler, "last_epoch", 0))

@@ -39,6 +39,22 @@ def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
     return Layout(specs).specs
 
 
+def check_ownership(model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+    """Raises ConfigError for a tensor that would not be synchronized, although it is trained or saved."""
+    tensors, owned = get_tensors(model), set(map(id, [*model.parameters(), *model.buffers()]))
+    for name, tensor in tensors.items():
+        if id(tensor) not in owned:
+            raise ConfigError(f"state dict entry {name!r} is not a parameter or a buffer; register it as a buffer")
+    saved = set(map(id, tensors.values()))
+    for group_index, group in enumerate(optimizer.param_groups):
+        for parameter in group["params"]:
+            if id(parameter) not in saved:
+                raise ConfigError(
+                    f"optimizer group {group_index} holds a parameter of shape {list(parameter.shape)} that is not in "
+                    "the model, so it would not be averaged; pass a module that contains it, such as an nn.ModuleDict"
+                )
+
+
 def convert_to_array(tensor: Tensor) -> Array:
     """Returns the tensor's values as an array, which shares the memory of a CPU tensor."""
     if tensor.dtype == torch.bfloat16:
@@ -104,7 +120,7 @@ class DriftCorrection:
                     if (correction.device, correction.stride()) != (parameter.device, parameter.stride()):
                         correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
                     group.names.append(spec.name)
-                    group.parameters.append(parameter.detach())
+                    group.parameters.append(parameter)  # not detached: a step may replace its `data`
                     group.corrections.append(correction)
             if group.names:
                 self._groups.append(group)
@@ -114,7 +130,8 @@ class DriftCorrection:
         for group in self._groups:
             learning_rate = float(group.options.get("lr") or 0)
             group.learning_rate_sum += learning_rate
-            torch._foreach_add_(group.parameters, group.corrections, alpha=learning_rate)
+            with torch.no_grad():
+                torch._foreach_add_(group.parameters, group.corrections, alpha=learning_rate)
 
     def get_learning_rate_sums(self) -> dict[str, float]:
         """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""

@@ -9,7 +9,7 @@ from typing import Self
 import torch
 from torch import nn
 
-from pullpush.errors import ConfigError, RunFailedError
+from pullpush.errors import RunFailedError
 from pullpush.worker.array_worker import ArrayWorker, Round
 from pullpush.worker.torch_batch_norm import BatchNormFreezer
 from pullpush.worker.torch_batches import Batch, repeat_batches
@@ -17,6 +17,7 @@ from pullpush.worker.torch_schedule import Schedule, Scheduler, SchedulerUnit, c
 from pullpush.worker.torch_second_moment import average_second_moments
 from pullpush.worker.torch_tensors import (
     DriftCorrection,
+    check_ownership,
     convert_to_array,
     describe_tensors,
     get_tensors,
@@ -60,7 +61,7 @@ class Worker:
     ) -> None:
         tensors = get_tensors(model)
         specs = describe_tensors(tensors)
-        _check_optimizer(optimizer, tensors.values())
+        check_ownership(model, optimizer)
         check_scheduler(optimizer, scheduler, scheduler_unit)
         arrays = {name: convert_to_array(tensor) for name, tensor in tensors.items()}
         self.array_worker = ArrayWorker(arrays, cluster_file, specs=specs, index=index)
@@ -75,9 +76,12 @@ class Worker:
         self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
         self._correction: DriftCorrection
         self._batch_norm = BatchNormFreezer(model, optimizer)
-        self._has_begun = self._has_stepped = False
-        self._stalled_batch_count = 0
-        self._hook = optimizer.register_step_post_hook(self._record_step)
+        self._has_begun = self._is_stepping = False
+        self._batch_step_count = self._stalled_batch_count = 0
+        self._hooks = [
+            optimizer.register_step_pre_hook(self._begin_step),
+            optimizer.register_step_post_hook(self._record_step),
+        ]
 
     def __enter__(self) -> Self:
         return self
@@ -87,7 +91,8 @@ class Worker:
 
     def close(self) -> None:
         """Leaves the run and detaches from the optimizer and the scheduler."""
-        self._hook.remove()
+        for hook in self._hooks:
+            hook.remove()
         self._schedule.close()
         self._batch_norm.close()
         self.array_worker.close()
@@ -105,22 +110,28 @@ class Worker:
             while self._prepare_batch():
                 yield next(batches)
 
+    def _begin_step(self, *arguments: object) -> None:
+        self._is_stepping = True
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]  # A compiled step would recompile for each step_count.
     def _record_step(self, optimizer: torch.optim.Optimizer, *arguments: object) -> None:
+        # The hooks can run twice for an optimizer that calls `super().step()`.
+        is_stepping, self._is_stepping = self._is_stepping, False
         # A scaler calls a fused optimizer even for a skipped step, and tells it through `found_inf`.
-        if self.round and not getattr(optimizer, "found_inf", None):
+        if is_stepping and self.round and not getattr(optimizer, "found_inf", None):
             self._correction.apply_step()
             if self.config.algorithm.second_moment == "tensor":
                 average_second_moments(optimizer, self.step_count)
             self.step_count += 1
-            self._has_stepped = True
+            self._batch_step_count += 1
 
     def _prepare_batch(self) -> bool:
         """Ends the round if it is over, and sets the learning rate. Returns False when the run has ended."""
         if self.round is None:
             return False
-        if self._has_stepped:
-            self._has_stepped, self._stalled_batch_count = False, 0
-            if self._schedule.infer_unit() and self.round.schedule_round:
+        if batch_step_count := self._batch_step_count:
+            self._batch_step_count = self._stalled_batch_count = 0
+            if self._schedule.infer_unit(batch_step_count) and self.round.schedule_round:
                 self._reset_optimizer()  # a joiner's first step had the rate of the wrong unit, so it is undone
                 self._load_round(self.round)
                 return True
@@ -137,7 +148,7 @@ class Worker:
             self._finish_round()
             self._begin_round()
         else:
-            self._schedule.begin_step(self.round.schedule_round, self.step_count)
+            self._schedule.begin_step(self.step_count)
         return self.round is not None
 
     def _begin_round(self) -> None:
@@ -157,10 +168,12 @@ class Worker:
             self._batch_norm.freeze()
 
     def _finish_round(self) -> None:
+        check_ownership(self._model, self._optimizer)
         store_local_model(self._model, self.array_worker)
         if self._on_round_end:
             self._on_round_end(self.array_worker)
-        outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
+        step_count = min(self.step_count, self.config.run.local_steps)  # The last batch may have had several steps.
+        outcome = self.array_worker.finish_round(step_count, self._correction.get_learning_rate_sums())
         if outcome.reason == "non-finite":
             self._reset_optimizer()
 
@@ -168,14 +181,3 @@ class Worker:
         self._optimizer.zero_grad()
         self._optimizer.state.clear()
         self._optimizer.state.update({key: copy.deepcopy(state) for key, state in self._initial_state.items()})
-
-
-def _check_optimizer(optimizer: torch.optim.Optimizer, tensors: Iterable[torch.Tensor]) -> None:
-    known = set(map(id, tensors))
-    for group_index, group in enumerate(optimizer.param_groups):
-        for parameter in group["params"]:
-            if id(parameter) not in known:
-                raise ConfigError(
-                    f"optimizer group {group_index} holds a parameter of shape {list(parameter.shape)} that is not in "
-                    "the model, so it would not be averaged; pass a module that contains it, such as an nn.ModuleDict"
-                )
