@@ -1,5 +1,8 @@
 """Gradient clipping while BatchNorm is frozen."""
 
+import copy
+import pickle
+
 import pytest
 import torch
 from torch import nn
@@ -41,3 +44,29 @@ def test_model_without_a_layer_to_freeze_is_not_clipped(model):
     was_training = model.training
     assert measure_step_norms(model, [2, 1000]) == pytest.approx([2, 1000])
     assert model.training == was_training
+
+
+@pytest.mark.parametrize("is_keyword", [False, True])
+def test_gradient_of_a_closure_is_clipped(is_keyword):
+    model = nn.BatchNorm1d(1)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1)
+    BatchNormFreezer(model, optimizer).freeze()
+    for gradient_norm in (2, 1000):
+
+        def compute_loss(gradient_norm=gradient_norm):
+            optimizer.zero_grad()
+            (gradient_norm * model.bias).sum().backward()
+            return gradient_norm
+
+        assert (optimizer.step(closure=compute_loss) if is_keyword else optimizer.step(compute_loss)) == gradient_norm
+    assert model.bias.item() == pytest.approx(-2 - 3)
+
+
+@pytest.mark.parametrize("create_copy", [copy.deepcopy, lambda model: pickle.loads(pickle.dumps(model))])
+def test_copy_of_a_frozen_model_can_train(create_copy):
+    model = nn.Sequential(nn.BatchNorm1d(1))
+    BatchNormFreezer(model, torch.optim.SGD(model.parameters(), lr=1)).freeze()
+    duplicate = create_copy(model)
+    torch.optim.swa_utils.update_bn([torch.tensor([[4.0], [6.0]])], duplicate)
+    assert duplicate[0].running_mean.item() == 5
+    assert not model.train()[0].training

@@ -1,7 +1,9 @@
 """Makes BatchNorm layers train on their committed statistics, which under label skew differ from a batch's."""
 
 import math
+from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 import torch
 from torch import nn
@@ -13,6 +15,20 @@ CLIP_FACTOR = 1.5
 NORM_AVERAGING_RATE = 0.01
 
 
+class _ModeRecorder:
+    """Replaces a frozen layer's `train`. A copy or a pickle of the layer gets the original method back."""
+
+    def __init__(self, layer: _BatchNorm) -> None:
+        self._layer, self.requested_mode = layer, layer.training
+
+    def __call__(self, mode: bool = True) -> _BatchNorm:
+        self.requested_mode = mode
+        return self._layer
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return partial, (type(self._layer).train, self._layer)
+
+
 class BatchNormFreezer:
     """Keeps the layers that track statistics in evaluation mode, from `freeze` until `close`.
 
@@ -21,33 +37,47 @@ class BatchNormFreezer:
 
     def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
         self._layers = [each for each in model.modules() if isinstance(each, _BatchNorm) and each.track_running_stats]
-        self._requested_modes: dict[_BatchNorm, bool] = {}
+        self._recorders: dict[_BatchNorm, _ModeRecorder] = {}
         self._mean_norm = 0.0
-        self._hook = optimizer.register_step_pre_hook(self._clip_gradient)
+        self._hook = optimizer.register_step_pre_hook(self._prepare_step)
 
     def freeze(self) -> None:
         """Has no effect if the layers are frozen already."""
         for layer in self._layers:
-            if layer not in self._requested_modes:
-                self._requested_modes[layer] = layer.training
+            if layer not in self._recorders:
+                recorder = self._recorders[layer] = _ModeRecorder(layer)
                 # Replacing `train` covers a loop that calls `model.train()`. A compiled model would ignore a new hook.
-                vars(layer.eval())["train"] = partial(self._record_mode, layer)
+                vars(layer.eval())["train"] = recorder
 
     def close(self) -> None:
         """Stops clipping, and gives each layer the mode that the caller last asked for."""
         self._hook.remove()
-        while self._requested_modes:
-            layer, mode = self._requested_modes.popitem()
+        while self._recorders:
+            layer, recorder = self._recorders.popitem()
             del vars(layer)["train"]
-            layer.train(mode)
+            layer.train(recorder.requested_mode)
 
-    def _record_mode(self, layer: _BatchNorm, mode: bool = True) -> _BatchNorm:
-        self._requested_modes[layer] = mode
-        return layer
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _prepare_step(
+        self, optimizer: torch.optim.Optimizer, arguments: tuple[Any, ...], keywords: dict[str, Any]
+    ) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        """Clips now, or after the closure if the step has one, since that computes the gradient."""
+        if callable(closure := keywords.get("closure")):
+            return arguments, keywords | {"closure": partial(self._run_closure, optimizer, closure)}
+        if len(arguments) > 1 and callable(arguments[1]):
+            return (arguments[0], partial(self._run_closure, optimizer, arguments[1]), *arguments[2:]), keywords
+        self._clip_gradient(optimizer)
+        return arguments, keywords
 
-    def _clip_gradient(self, optimizer: torch.optim.Optimizer, *arguments: object) -> None:
+    def _run_closure(self, optimizer: torch.optim.Optimizer, closure: Callable[[], object]) -> object:
+        loss = closure()
+        self._clip_gradient(optimizer)
+        return loss
+
+    def _clip_gradient(self, optimizer: torch.optim.Optimizer) -> None:
         # Layers that the caller keeps in evaluation mode were tuned for that, and need no clipping.
-        if not any(self._requested_modes.get(layer, layer.training) for layer in self._layers):
+        modes = [each.requested_mode for each in self._recorders.values()] or [each.training for each in self._layers]
+        if not any(modes):
             return
         gradients = [each.grad for group in optimizer.param_groups for each in group["params"] if each.grad is not None]
         if not (gradients := [each for each in gradients if not each.is_sparse]):
@@ -58,7 +88,7 @@ class BatchNormFreezer:
         if not math.isfinite(norm):
             return
         self._mean_norm = self._mean_norm or norm
-        if self._requested_modes and norm > (limit := CLIP_FACTOR * self._mean_norm):
+        if self._recorders and norm > (limit := CLIP_FACTOR * self._mean_norm):
             torch._foreach_mul_(gradients, limit / norm)
             norm = limit
         self._mean_norm += NORM_AVERAGING_RATE * (norm - self._mean_norm)
