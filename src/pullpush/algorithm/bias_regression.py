@@ -27,18 +27,20 @@ class BiasRegression:
         masses = targets.sum(axis=1)
         targets /= masses[:, None]
         excluded = np.nonzero(members)[1].reshape(-1, group_size)
-        multipliers = np.zeros_like(targets)
-        np.put_along_axis(multipliers, excluded, self._fit(excluded, targets)[1], axis=1)
+        squared_residuals, member_multipliers = self._fit(excluded, targets)
         # The rows that explain the most are left out too, since attackers can send them for that purpose.
-        influences = np.where(members, np.inf, (multipliers @ self._precision) ** 2 * self._penalties)
-        count = group_size + int(_DECOY_FRACTION * group_size)
-        squared_residuals, _ = self._fit(np.argpartition(influences, -count)[:, -count:], targets)
+        if decoy_count := int(_DECOY_FRACTION * group_size):
+            multipliers = np.zeros_like(targets)
+            np.put_along_axis(multipliers, excluded, member_multipliers, axis=1)
+            influences = np.where(members, np.inf, (multipliers @ self._precision) ** 2 * self._penalties)
+            count = group_size + decoy_count
+            squared_residuals, _ = self._fit(np.argpartition(influences, -count)[:, -count:], targets)
         residuals: Doubles = np.sqrt(np.maximum(squared_residuals, 0)) * masses / group_size
         return residuals
 
     def _fit(self, excluded: Indices, targets: Doubles) -> tuple[Doubles, Doubles]:
         """Returns each group's squared residual without its `excluded` rows, and their Lagrange multipliers."""
-        blocks = self._precision[excluded[:, :, None], excluded[:, None, :]]
+        blocks = self._precision.take(excluded[:, :, None] * len(self._precision) + excluded[:, None, :])
         shares = np.take_along_axis(targets, excluded, axis=1)
         multipliers = np.linalg.solve(blocks, shares[:, :, None])[:, :, 0].astype(np.float64, copy=False)
         return (shares * (multipliers - self._penalties[excluded] * shares)).sum(axis=1), multipliers
