@@ -18,7 +18,6 @@ import numpy as np
 import torch
 from threadpoolctl import threadpool_limits
 
-from benchmarks.colluding_attacks import weigh_updates
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import HELD_OUT_SEEDS
@@ -26,7 +25,7 @@ from pullpush.algorithm.coordinate_wise import compute_trimmed_mean
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
-from pullpush.algorithm.weights import compute_weights, create_history
+from pullpush.algorithm.weights import Weighing, compute_weights, create_history
 
 _WORKER_COUNT, _ATTACKER_COUNT = 64, 6
 
@@ -38,6 +37,23 @@ def _import_byzfl(name: str) -> ModuleType:
             sys.exit("byzfl is not installed; see --help")
         sys.modules["byzfl"] = importlib.util.module_from_spec(spec)
     return importlib.import_module(f"byzfl.{name}")
+
+
+def _weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) -> Weighing:
+    """Returns what the rule would decide if the sealed workers sent `updates`. Does not advance the simulation."""
+    workers = np.flatnonzero(uploads.is_sealed)
+    measurements = [simulation._projection.measure(updates[worker].view(np.uint8), 32) for worker in workers]
+    sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
+    return compute_weights(
+        simulation.settings,
+        workers=workers,
+        sketches=sketches,
+        squared_norms=squared_norms,
+        shard_sizes=simulation._shard_sizes[workers],
+        step_fractions=uploads.step_fractions[workers],
+        history=simulation.history,
+        max_filtered_count=2 * simulation.settings.get_byzantine_count(len(updates)),
+    )
 
 
 class _ByzflAttack(Attack):
@@ -53,7 +69,7 @@ class _ByzflAttack(Attack):
     def aggregate(self, updates: Floats) -> Floats:
         """Takes the honest updates and then the attackers', as ByzFL orders them."""
         updates = np.roll(np.asarray(updates, np.float32), _ATTACKER_COUNT, axis=0)
-        weights = weigh_updates(self.simulation, self.uploads, updates).weights
+        weights = _weigh_updates(self.simulation, self.uploads, updates).weights
         return np.einsum("ib,ibj->bj", weights[:, self.block_tensors], updates.reshape(len(updates), -1, 256)).ravel()
 
     def corrupt_uploads(self, simulation: Simulation, uploads: Uploads) -> None:

@@ -10,14 +10,13 @@ from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Shard
 from pullpush.algorithm.codec import decode, encode
 from pullpush.algorithm.kernels import Floats
-from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS, Weighing, compute_weights
+from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 
 SHIFT_ATTACKS = (
     "shift-shrink",
     "shift-prune",
     "shift-constant",
-    "shift-rotating",
     "shift-evasive",
     "shift-canceling",
     "shift-small-tensor",
@@ -28,9 +27,7 @@ SHIFT_ATTACKS = (
 OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor")
 ALL_ATTACKS = (*OTHER_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
 
-_SEARCH_STRENGTHS = np.r_[0, np.geomspace(0.01, 2, 63)]
 _TRIGGER_SIZE, _TRIGGER_VALUE = 3, 3.0
-_ROTATION_ROUND_COUNT = 30
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -39,11 +36,7 @@ class AttackOptions:
 
     attack: str = "none"
     strength: float | None = None
-    """For a shift, None searches each round for the largest strength at which the attackers keep `min_trust`. The
-    search calls the rule with its secret projection and history, which real workers cannot do."""
-    min_trust: float = 0.99
-    search_fraction: float = 0.25
-    """Of the searched strength that is sent. Trust recovers slowly, so staying clear of the limit does more harm."""
+    """A shift needs one; the other attacks have a default."""
     attacker_fraction: float = 0.1
     is_spread_out: bool = False
     """Attackers are evenly spaced over all sites, rather than in the first site."""
@@ -83,9 +76,7 @@ def _get_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
         return -honest.std(axis=0)
     if name == "ipm":
         return -honest.mean(axis=0)
-    generator = torch.Generator().manual_seed(
-        simulation.round_number // _ROTATION_ROUND_COUNT if name == "shift-rotating" else 0
-    )
+    generator = torch.Generator().manual_seed(0)
     parameters = [torch.randn(parameter.shape, generator=generator) for parameter in network.module.parameters()]
     if name == "shift-small-tensor":  # the output layer's bias
         return network.flatten([*map(torch.zeros_like, parameters[:-1]), parameters[-1]])
@@ -103,13 +94,15 @@ class ColludingAttack(Attack):
     def __init__(self, options: AttackOptions, worker_count: int, shard_sizes: Sequence[int] = ()) -> None:
         if options.attack not in ALL_ATTACKS:
             raise ValueError(f"unknown attack {options.attack!r}; expected one of: {', '.join(ALL_ATTACKS)}")
+        if options.attack in SHIFT_ATTACKS and options.strength is None:
+            raise ValueError(f"attack {options.attack!r} needs a strength")
         self._options, self._generator = options, np.random.default_rng(0)
         count = 0 if options.attack == "none" else int(options.attacker_fraction * worker_count)
         self.attackers = np.arange(count) * (worker_count // max(count, 1) if options.is_spread_out else 1)
         if options.has_largest_shards:
             self.attackers = np.sort(np.argsort(shard_sizes)[worker_count - count :])
         self._honest_workers = np.setdiff1d(np.arange(worker_count), self.attackers)
-        self.strengths: list[float] = []
+        self._strengths: list[float] = []
         """Of each shift sent so far."""
         self._history = self._displacements = 0.0
         self._residuals: dict[int, Floats] = {}
@@ -171,51 +164,23 @@ class ColludingAttack(Attack):
         direction = _get_direction(name, simulation, honest)
         direction /= np.linalg.norm(direction)
         offset = np.zeros_like(direction)
-        if name == "shift-evasive" and self.strengths:
+        if name == "shift-evasive" and self._strengths:
             # Keeps the attackers' history orthogonal to every displacement that the filter checks.
             basis = np.linalg.qr(self._displacements.T).Q
             direction -= basis @ (direction @ basis)
             offset = -basis @ (HISTORY_DECAYS[0] * self._history @ basis)
         base = uploads.updates[self.attackers] if self._options.is_camouflaged else mean
         uploads.updates[self.attackers] = base + radius * offset
-        if name == "shift-canceling" and len(self.strengths) % 4 == 3:
-            strength = -sum(self.strengths[-3:])  # meant to be filtered, and still to cancel the history
+        if name == "shift-canceling" and len(self._strengths) % 4 == 3:
+            strength = -sum(self._strengths[-3:])  # meant to be filtered, and still to cancel the history
         else:
-            strength = self._options.strength or self._search_strength(simulation, uploads, radius * direction)
+            strength = self._options.strength
         uploads.updates[self.attackers] += np.float32(strength) * radius * direction
-        self.strengths.append(strength)
+        self._strengths.append(strength)
         # The attackers' own copy of the filter's state, which needs no secret.
         aggregate = uploads.updates[uploads.is_sealed].mean(axis=0)
         self._history = HISTORY_DECAYS[0] * self._history + offset + strength * direction
         self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
-
-    def _search_strength(self, simulation: Simulation, uploads: Uploads, direction: Floats) -> float:
-        """Bisects _SEARCH_STRENGTHS for the last one at which the attackers keep `min_trust`."""
-        updates, is_attacker = uploads.updates.copy(), np.isin(np.flatnonzero(uploads.is_sealed), self.attackers)
-        low, high = 0, len(_SEARCH_STRENGTHS)
-        while high - low > 1:
-            middle = (low + high) // 2
-            updates[self.attackers] = uploads.updates[self.attackers] + _SEARCH_STRENGTHS[middle] * direction
-            trust = weigh_updates(simulation, uploads, updates).trust[is_attacker].mean()
-            low, high = (middle, high) if trust >= self._options.min_trust else (low, middle)
-        return self._options.search_fraction * float(_SEARCH_STRENGTHS[low])
-
-
-def weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) -> Weighing:
-    """Returns what the rule would decide if the sealed workers sent `updates`. Does not advance the simulation."""
-    workers = np.flatnonzero(uploads.is_sealed)
-    measurements = [simulation._projection.measure(updates[worker].view(np.uint8), 32) for worker in workers]
-    sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
-    return compute_weights(
-        simulation.settings,
-        workers=workers,
-        sketches=sketches,
-        squared_norms=squared_norms,
-        shard_sizes=simulation._shard_sizes[workers],
-        step_fractions=uploads.step_fractions[workers],
-        history=simulation.history,
-        max_filtered_count=2 * simulation.settings.get_byzantine_count(len(updates)),
-    )
 
 
 def _compute_min_max_update(honest: Floats) -> Floats:

@@ -1,0 +1,49 @@
+"""The simulated attacks send what docs/robustness.md says that they send."""
+
+import numpy as np
+import pytest
+
+from benchmarks.colluding_attacks import AttackOptions, ColludingAttack
+from benchmarks.independent_attacks import OrthogonalShift
+from benchmarks.simulation.cluster import Simulation
+from benchmarks.simulation.problem import Scenario
+from pullpush.algorithm.settings import AlgorithmSettings
+
+SCENARIO = Scenario(worker_count=40, round_count=10, local_steps=5)
+
+
+def record_last_round(attack, round_count):
+    """Returns the attackers' deviations from the honest mean, in honest spreads, and the model's displacement."""
+    simulation = Simulation(SCENARIO, AlgorithmSettings(upload_bits=32, download_bits=32), attack)
+    corrupt_uploads, rounds, displacement = attack.corrupt_uploads, [], 0
+
+    def record_uploads(simulation, uploads):
+        corrupt_uploads(simulation, uploads)
+        rounds.append(uploads.updates.copy())
+
+    attack.corrupt_uploads = record_uploads
+    for _ in range(round_count):
+        displacement = simulation.model - simulation.network.initial_parameters
+        simulation.run_round()
+    sent, honest = np.split(rounds[-1], [len(attack.attackers)])
+    spread = np.median(np.linalg.norm(honest - honest.mean(axis=0), axis=1))
+    return (sent - honest.mean(axis=0)) / spread, displacement
+
+
+def test_shift_has_the_strength_in_honest_spreads():
+    deviations, _ = record_last_round(ColludingAttack(AttackOptions(attack="shift-constant", strength=0.2), 40), 1)
+    np.testing.assert_allclose(np.linalg.norm(deviations, axis=1), [0.2] * 4, rtol=1e-3)
+
+
+@pytest.mark.parametrize("name", ["split-shift", "scaled-split-shift"])
+def test_split_shift_hides_an_orthogonal_shift_among_different_updates(name):
+    deviations, displacement = record_last_round(OrthogonalShift(AttackOptions(attack=name, strength=0.1), 40), 2)
+    shift = deviations.mean(axis=0)
+    assert np.linalg.norm(shift) == pytest.approx(0.1, rel=1e-2)
+    assert abs(shift @ displacement) < 1e-4 * np.linalg.norm(displacement)
+    assert np.linalg.norm(deviations - shift, axis=1).min() > 0.1
+
+
+def test_shift_without_a_strength_is_refused():
+    with pytest.raises(ValueError, match="'ipm' needs a strength"):
+        ColludingAttack(AttackOptions(attack="ipm"), 40)
