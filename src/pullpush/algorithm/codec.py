@@ -164,17 +164,18 @@ def compute_weighted_sum(
     The payloads have one length.
     """
     output[:] = 0
+    if not payloads:
+        return output
+    value_count = len(payloads[0]) // get_encoded_size(BLOCK_SIZE, bits) * BLOCK_SIZE
+    if (
+        set(map(len, payloads)) != {get_encoded_size(value_count, bits)}
+        or first_block * BLOCK_SIZE + len(output) > value_count
+        or block_weights.shape != (len(payloads), len(output) // BLOCK_SIZE)
+    ):
+        raise ValueError("the lengths of payloads, block_weights and output do not match")
+    float_bytes = split_payload(payloads[0], value_count, bits)[0].nbytes
+    weights, padded = np.ascontiguousarray(block_weights), payloads + payloads[:1] * (-len(payloads) % GROUP_SIZE)
     for first in range(0, len(payloads), GROUP_SIZE):
-        group = payloads[first : first + GROUP_SIZE]
-        weights = np.ascontiguousarray(block_weights[first : first + GROUP_SIZE])
-        value_count = len(payloads[0]) // get_encoded_size(BLOCK_SIZE, bits) * BLOCK_SIZE
-        if (
-            {len(payload) for payload in group} != {get_encoded_size(value_count, bits)}
-            or first_block * BLOCK_SIZE + len(output) > value_count
-            or weights.shape != (len(group), len(output) // BLOCK_SIZE)
-        ):
-            raise ValueError("the lengths of payloads, block_weights and output do not match")
-        float_bytes = split_payload(group[0], value_count, bits)[0].nbytes
-        padding = group[:1] * (GROUP_SIZE - len(group))
-        _accumulate((*group, *padding), float_bytes, bits, weights, first_block, output)
+        rows = slice(first, first + GROUP_SIZE)
+        _accumulate(tuple(padded[rows]), float_bytes, bits, weights[rows], first_block, output)
     return output
