@@ -1,4 +1,4 @@
-"""Places from which committed rounds are read, and the replay that turns them into a model."""
+"""The sources from which committed rounds are read, and the replay that turns them into a model."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ import asyncio
 import itertools
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -161,26 +161,33 @@ class ReplicaSource(Source):
         """Moves a replica to the end of the order for a while."""
         self._failed_at[name] = asyncio.get_running_loop().time()
 
-    async def fetch(self, path: str, body: bytes = b"", is_valid: Callable[[Bytes], bool] | None = None) -> Bytes:
-        """Returns the first valid reply to a request."""
-
+    async def read_from_any(self, read: Callable[[str], Awaitable[_Result]]) -> _Result:
+        """Returns `read(name)` for the first replica for which it raises no transient error."""
         names = self.list_replicas()
 
-        async def fetch_from(name: str) -> Bytes:
+        async def read_from(name: str) -> _Result:
             try:
                 failed_at = self._failed_at.get(name)
                 async with self._slots[name]:
                     if self._failed_at.get(name) != failed_at and name != names[-1]:
                         raise UnavailableError(f"{name} failed while this read was queued")
-                    payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
-                if is_valid and not is_valid(payload):
-                    raise IntegrityError(f"{path} from {name} does not match the committed record")
-                return payload
+                    return await read(name)
             except TRANSIENT_ERRORS:
                 self.record_failure(name)
                 raise
 
-        return await try_each(names, fetch_from)
+        return await try_each(names, read_from)
+
+    async def fetch(self, path: str, body: bytes = b"", is_valid: Callable[[Bytes], bool] | None = None) -> Bytes:
+        """Returns the first valid reply to a request."""
+
+        async def fetch_from(name: str) -> Bytes:
+            payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+            if is_valid and not is_valid(payload):
+                raise IntegrityError(f"{path} from {name} does not match the committed record")
+            return payload
+
+        return await self.read_from_any(fetch_from)
 
     async def read_records(self, first: int, last: int) -> list[Record]:
         """A replica's newest record can be an abandoned one, so each batch must have a successor or end in `head`."""

@@ -5,6 +5,7 @@ import logging
 import secrets
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 from aiohttp import WSMsgType, web
@@ -23,7 +24,7 @@ from pullpush.protocol.messages import (
     Refusal,
 )
 from pullpush.protocol.model_state import Slicing
-from pullpush.protocol.sources import ReplicaSource, get_blob_path
+from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, Stream, read_pieces
 from pullpush.server.blob_cache import BlobCache
 from pullpush.server.reduction import Reduction
@@ -35,10 +36,17 @@ HEARTBEAT_SECONDS = 0.4
 ORDER_TIMEOUT_SECONDS = 3.0
 """How long a request may wait for the leader's order that it has overtaken."""
 HEAD_START_BYTES_PER_SECOND = 125e6
+"""Workers get a new aggregate after the time that the servers' copies would take at this rate."""
 MAX_REPLICA_READS_PER_WORKER = 2
 _BATCH_SECONDS = 0.002
 
 _logger = logging.getLogger(__name__)
+
+
+class _JobKey(NamedTuple):
+    round: int
+    attempt: str
+    slice_index: int
 
 
 @dataclass(eq=False)
@@ -52,7 +60,7 @@ class _LeaderLink:
 
 
 class Aggregator(Service):
-    """Keeps nothing on disk: after a restart, workers send their slices again."""
+    """Keeps no durable state: after a restart, workers send their slices again."""
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
@@ -61,10 +69,9 @@ class Aggregator(Service):
         self._uploads: Uploads | None = None
         self._announcement: Announcement | None = None
         self._links: set[_LeaderLink] = set()
-        self._jobs: dict[tuple[int, str, int], SliceJob] = {}
+        self._jobs: dict[_JobKey, SliceJob] = {}
         self._changed = Signal()
-        self._replicas = ReplicaSource(self.transport, self.spec.site)
-        self._cache = BlobCache()
+        self._cache = BlobCache(self.transport, self.spec.site)
         self._read_slots = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_REPLICA_READS_PER_WORKER))
         self.add_route("link", self._handle_link, ["coordinator"])
         self.add_route("reduce", self._handle_reduce, ["coordinator"])
@@ -116,13 +123,16 @@ class Aggregator(Service):
         round_number = order.announcement.head.round + 1
         if round_number > self._uploads.round:
             committed = round_number - 1, order.announcement.head.attempt
-            for key in [key for key in self._jobs if key[:2] != committed]:
-                self._jobs.pop(key).cancel()
+            self._cancel_jobs([key for key in self._jobs if (key.round, key.attempt) != committed])
             self._uploads.open_round(round_number)
         if round_number == self._uploads.round:
             self._announcement = order.announcement
             self._uploads.discard(order.discarded_tokens)
         self._changed.notify()
+
+    def _cancel_jobs(self, keys: list[_JobKey]) -> None:
+        for key in keys:
+            self._jobs.pop(key).cancel()
 
     async def _handle_contribute(self, call: Call) -> bool:
         worker = self._authorize_worker(call)
@@ -189,19 +199,22 @@ class Aggregator(Service):
             raise UnavailableError("no leader has opened a round yet")
         payloads = self._uploads.get_payloads(plan.round, plan.tokens)
         # One earlier attempt stays, so that a deposed leader's plan cannot cancel its successor's.
-        for key in [key for key in self._jobs if (key[0], key[2]) == (plan.round, plan.slice_index)][:-1]:
-            self._jobs.pop(key).cancel()
+        earlier = [key for key in self._jobs if (key.round, key.slice_index) == (plan.round, plan.slice_index)]
+        self._cancel_jobs(earlier[:-1])
+        # Memory peaks now. A worker that still needs the previous round gets it through the cache.
+        self._cancel_jobs([key for key in self._jobs if key.round < plan.round])
         reduction = Reduction(self.config, self._uploads.slicing, plan, payloads)
-        job = self._jobs[plan.round, plan.attempt, plan.slice_index] = SliceJob(self.name, self.transport, reduction)
+        job = SliceJob(self.name, self.transport, reduction)
+        self._jobs[_JobKey(plan.round, plan.attempt, plan.slice_index)] = job
         self._changed.notify()
         await job.wait_for_aggregate()
         return job.arrival_seconds
 
     async def _find_job(self, call: Call) -> SliceJob:
-        key = call.parse_blob()
+        key = _JobKey(*call.parse_blob())
 
         def is_decided() -> bool:
-            return key in self._jobs or (self._uploads is not None and key[0] < self._uploads.round)
+            return key in self._jobs or (self._uploads is not None and key.round < self._uploads.round)
 
         await self._changed.wait_until(is_decided, ORDER_TIMEOUT_SECONDS)
         if key not in self._jobs:
@@ -233,15 +246,10 @@ class Aggregator(Service):
         return aggregate
 
     async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:
-        worker, key = self._authorize_worker(call), call.parse_blob()
+        worker, key = self._authorize_worker(call), _JobKey(*call.parse_blob())
         job = self._jobs.get(key) if call.route == "aggregate" else None
         if job and job.is_complete:
             return job.open_stored_aggregate()
-        # A slot is held until the blob is sent, so a worker that reads slowly or disconnects pins little memory.
+        # A slot is held until the blob is sent, so a worker that reads slowly or disconnects pins few blobs.
         async with self._read_slots[worker]:
-            path = get_blob_path(call.route, *key)
-            read = self._cache.get(path, lambda: self._replicas.fetch(path))
-            try:
-                return await call.send_payload(await asyncio.shield(read))
-            finally:
-                await asyncio.wait([read])
+            return await call.send_payload(await self._cache.open_blob(get_blob_path(call.route, *key)))

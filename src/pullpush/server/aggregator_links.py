@@ -40,9 +40,7 @@ class AggregatorLinks:
 
     async def run(self) -> None:
         """Keeps a link to every aggregator of the cluster file. Never returns."""
-        await maintain_tasks(
-            lambda: (each.name for each in self._transport.config.get_servers("aggregator")), self._link
-        )
+        await maintain_tasks(self._list_aggregators, self._run_link)
 
     def announce(self) -> None:
         """Sends the current announcement to every aggregator."""
@@ -59,7 +57,10 @@ class AggregatorLinks:
         self._excluded_until[name] = time.monotonic() + seconds
         self._changed.notify()
 
-    async def _link(self, name: str) -> None:
+    def _list_aggregators(self) -> list[str]:
+        return [server.name for server in self._transport.config.get_servers("aggregator")]
+
+    async def _run_link(self, name: str) -> None:
         await asyncio.sleep(self._excluded_until.pop(name, 0) - time.monotonic())
         async with self._transport.subscribe(name, "/link") as websocket:
 

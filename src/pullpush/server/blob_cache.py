@@ -1,42 +1,80 @@
-"""Immutable blobs that many workers of a site ask for at once."""
+"""Immutable blobs that many workers of a site request at once, cached in unlinked temporary files."""
 
 import asyncio
+import os
+import tempfile
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any
+import weakref
+from collections.abc import AsyncIterator
+
+import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.protocol.concurrency import start_task
+from pullpush.protocol.sources import READ_IDLE_SECONDS, ReplicaSource
+from pullpush.protocol.transport import CHUNK_SIZE, Stream, Transport
 
-_IDLE_SECONDS = 10.0
-_MAX_BYTES = 128 * 2**20
-_MIN_BLOB_COUNT = 8  # Kept whatever their size, so that the largest snapshot parts still cross sites once.
+IDLE_SECONDS = 10.0
+MAX_BYTES = 2**30
+MAX_BLOB_COUNT = 256
+
+
+class _Blob:
+    """Its file is closed with the last reference, so eviction never interrupts a reader."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.TemporaryFile()  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+        self.size = 0
+
+    def append(self, chunk: bytes) -> None:
+        self.size += self._file.write(chunk)
+        self._file.flush()
+
+    async def iterate_chunks(self) -> AsyncIterator[Bytes]:
+        for offset in range(0, self.size, CHUNK_SIZE):
+            yield np.frombuffer(os.pread(self._file.fileno(), CHUNK_SIZE, offset), np.uint8)
 
 
 class BlobCache:
-    """Fetches each blob once, and evicts the least recently used."""
+    """Fetches each blob from a replica once, and evicts the least recently used.
 
-    def __init__(self) -> None:
-        self._entries: dict[str, tuple[asyncio.Task[Bytes], float]] = {}
+    A snapshot is larger than all the uploads that an aggregator holds, so no blob is ever whole in its memory.
+    """
 
-    def get(self, path: str, fetch: Callable[[], Coroutine[Any, Any, Bytes]]) -> asyncio.Task[Bytes]:
-        """Returns the shared task that fetches a blob. Failures are not cached."""
+    def __init__(self, transport: Transport, site: str) -> None:
+        self._transport, self._replicas = transport, ReplicaSource(transport, site)
+        self._entries: dict[str, tuple[asyncio.Task[_Blob], float]] = {}
+
+    async def open_blob(self, path: str) -> Stream:
+        """Returns a blob. Raises a transient error if no replica has it, and OSError if the disk is full."""
         task = self._entries.pop(path)[0] if path in self._entries else None
         if task is None or _has_failed(task):
-            task = start_task(fetch())
+            task = start_task(self._replicas.read_from_any(lambda name: self._download(name, path)))
             task.add_done_callback(lambda _: self.evict())
         self._entries[path] = task, time.monotonic()
-        return task
+        try:
+            blob = await asyncio.shield(task)
+        finally:  # A cancelled caller keeps its slot until the download ends, which bounds the downloads per worker.
+            await asyncio.wait([task])
+        return Stream(blob.size, blob.iterate_chunks())
 
     def evict(self) -> None:
-        """Drops failures, idle blobs and those beyond the size limit."""
-        total_bytes, cutoff = 0, time.monotonic() - _IDLE_SECONDS
+        """Drops failures, idle blobs and those beyond MAX_BYTES or MAX_BLOB_COUNT."""
+        total_bytes, cutoff = 0, time.monotonic() - IDLE_SECONDS
         for rank, (path, (task, used_at)) in enumerate(reversed(list(self._entries.items()))):
             if task.done():
-                total_bytes += 0 if _has_failed(task) else len(task.result())
-                if _has_failed(task) or used_at < cutoff or (total_bytes > _MAX_BYTES and rank >= _MIN_BLOB_COUNT):
+                total_bytes += 0 if _has_failed(task) else task.result().size
+                if _has_failed(task) or used_at < cutoff or total_bytes > MAX_BYTES or rank >= MAX_BLOB_COUNT:
                     del self._entries[path]
 
+    async def _download(self, replica: str, path: str) -> _Blob:
+        blob = _Blob()
+        async with self._transport.request(replica, path, idle_seconds=READ_IDLE_SECONDS) as response:
+            async for chunk in response.content.iter_any():
+                blob.append(chunk)
+        return blob
 
-def _has_failed(task: asyncio.Task[Bytes]) -> bool:
+
+def _has_failed(task: asyncio.Task[_Blob]) -> bool:
     return task.done() and (task.cancelled() or task.exception() is not None)

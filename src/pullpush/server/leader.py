@@ -11,22 +11,15 @@ import msgspec
 
 from pullpush.config import Config
 from pullpush.errors import RunFailedError, UnavailableError
-from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, gather_all, race, start_task
-from pullpush.protocol.messages import (
-    AggregatorReport,
-    Announcement,
-    Placement,
-    PrepareReply,
-    ReducePlan,
-    RunStatus,
-    WorkerReport,
-)
+from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, race, start_task
+from pullpush.protocol.messages import AggregatorReport, Announcement, Placement, PrepareReply, RunStatus, WorkerReport
 from pullpush.protocol.records import RoundTimings
 from pullpush.server.aggregator_links import AggregatorLinks
 from pullpush.server.attempt import Attempt
 from pullpush.server.commit_log import CommitLog
+from pullpush.server.exchange import Exchange
 from pullpush.server.fleet import Fleet
-from pullpush.server.placement import find_slow_sites, place_slices
+from pullpush.server.placement import place_slices
 from pullpush.server.recovery import RunState, commit_record
 from pullpush.server.replica_group import ReplicaGroup
 from pullpush.server.round_state import DEADLINE_FACTOR, RESEND_SECONDS, RoundState
@@ -34,12 +27,8 @@ from pullpush.server.service import Service
 
 LINK_TIMEOUT_SECONDS = 0.7
 """How long a new leader waits for all aggregators before it places the slices on those that answered."""
-REDUCE_TIMEOUT_SECONDS = 60.0
-EXCHANGE_SLACK_SECONDS = 2.5
-"""An exchange between sites is given up after this long plus thrice its usual time, well before TCP reports a cut."""
 EXCLUSION_SECONDS = 15.0
-PIN_SECONDS = 300.0
-"""How long owners stay in the leader's site after a failed exchange, which may mean a cut between two other sites."""
+"""How long an aggregator gets no slices after it failed the third or a later attempt of a round."""
 PAUSE_SECONDS = 3.0
 """A wait this much longer than planned is reported as a pause."""
 
@@ -67,12 +56,10 @@ class Leader:
         )
         self.changed = Signal()
         self._round_seconds: deque[float] = deque(maxlen=9)
-        self._exchange_seconds: deque[float] = deque(maxlen=9)
+        self._exchange = Exchange(service.transport)
         self._first_round = run.head.round + 1
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._failure: str | None = None
-        self._pinned_until = 0.0
-        self._slow_sites: set[str] = set()
         self._is_finished = self._is_placed = False
         self._open_round()
 
@@ -163,11 +150,11 @@ class Leader:
 
     def _update_placement(self) -> None:
         if self._is_placed:
-            # The leader's site is the only one that is known to reach every live aggregator.
-            owner_site = self._service.spec.site if time.monotonic() < self._pinned_until else None
-            placement = place_slices(
-                self._config, self.run.slicing, self._links.live, self._round.placement, owner_site, self._slow_sites
-            )
+            owner_site = self._service.spec.site if self._exchange.is_pinned else None
+            # Before the first upload slices may move, so that an aggregator that has just started takes its share.
+            previous = self._round.placement if self._round.has_receipts else None
+            slow_sites = self._exchange.slow_sites
+            placement = place_slices(self._config, self.run.slicing, self._links.live, previous, owner_site, slow_sites)
         else:
             placement = Placement(incarnations=dict(self._links.live))
         self._round.set_placement(placement, time.monotonic())
@@ -278,31 +265,15 @@ class Leader:
 
     async def _try_storing(self, attempt: Attempt) -> PrepareReply | None:
         """Returns the majority's reply, or None if the attempt had to be abandoned."""
-        orders, started_at = attempt.reduce_orders, time.monotonic()
+        orders = attempt.reduce_orders
         incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
-        arrivals: list[tuple[str, dict[str, float]]] = []
 
-        async def reduce(name: str, plan: ReducePlan) -> None:
-            try:
-                call = self._service.transport.call
-                reply = await call(name, "/reduce", plan, dict[str, float], idle_seconds=REDUCE_TIMEOUT_SECONDS)
-                arrivals.append((name, reply))
-            except TRANSIENT_ERRORS:
-                self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
-                raise
+        def exclude_aggregator(name: str) -> None:
+            self._links.exclude(name, EXCLUSION_SECONDS if self._failure_count >= 2 else 0)
 
-        async def watch_aggregators() -> PrepareReply:
-            timeout_seconds = None
-            if self._exchange_seconds and started_at >= self._pinned_until:
-                timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._exchange_seconds)
-            try:
-                async with asyncio.timeout(timeout_seconds):
-                    await gather_all(reduce(name, plan) for name, plan in orders)
-            except TimeoutError:
-                raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s") from None
-            finally:  # The majority's reply can overtake the last aggregator's.
-                self._exchange_seconds.append(time.monotonic() - started_at)
-                self._slow_sites = find_slow_sites(self._config, arrivals)
+        async def run_exchange() -> PrepareReply:
+            # Workers learn of the attempt after the aggregators, since a broadcast to many blocks the event loop.
+            await self._exchange.run(orders, on_sent=self._on_announcement, on_error=exclude_aggregator)
             return await asyncio.Future()
 
         async def watch_links() -> PrepareReply:
@@ -310,26 +281,17 @@ class Leader:
             raise UnavailableError("an aggregator was lost")
 
         self._attempt_id, self._reason = attempt.id, f"summing and storing {len(attempt.contributors)} contributions"
-        start_task(self._announce_attempt())
         try:
             storing = self._replicas.call_majority("/prepare", attempt.plan_preparation, PrepareReply)
-            return await race(watch_aggregators(), storing, watch_links())
+            return await race(run_exchange(), storing, watch_links())
         except TRANSIENT_ERRORS as error:
             _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)
-            # A lost aggregator fails one attempt, and early. A cut link fails it late, or again.
-            if self._failure_count or time.monotonic() > started_at + EXCHANGE_SLACK_SECONDS:
-                self._pinned_until = time.monotonic() + PIN_SECONDS
+            self._exchange.record_failure(is_repeated=self._failure_count > 0)
             self._attempt_id = None
             self._failure_count += 1
             self._update_placement()
             await asyncio.sleep(RETRY_SECONDS)
             return None
-
-    async def _announce_attempt(self) -> None:
-        """Lets the orders go out first. They need several turns of the event loop, which the broadcast would block."""
-        for _ in range(5):
-            await asyncio.sleep(0.001)
-        self._on_announcement()
 
     async def _store_timings(self, timings: RoundTimings, site_bytes: dict[str, int]) -> None:
         sync, discarded = await self._fleet.measure_sync(timings.round)

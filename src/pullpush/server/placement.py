@@ -1,9 +1,8 @@
 """Pure decisions on how many slices a model has and which aggregator handles each."""
 
 import math
-import statistics
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Set
+from collections import Counter
+from collections.abc import Mapping, Set
 
 from pullpush.config import Config
 from pullpush.protocol.layout import Layout
@@ -12,8 +11,6 @@ from pullpush.protocol.model_state import Slicing
 
 MIN_SLICE_VALUES = 2**17
 MAX_SLICE_VALUES = 2**23
-SLOW_SITE_FACTOR = 1.5
-SLOW_SITE_SLACK_SECONDS = 0.1
 
 
 def choose_slice_count(config: Config, layout: Layout) -> int:
@@ -22,22 +19,6 @@ def choose_slice_count(config: Config, layout: Layout) -> int:
     count = site_sizes.total() if config.algorithm.is_coordinate_wise else max(*site_sizes.values(), len(site_sizes))
     count *= math.ceil(layout.value_count / (count * MAX_SLICE_VALUES))
     return min(count, math.ceil(layout.value_count / MIN_SLICE_VALUES))
-
-
-def find_slow_sites(config: Config, arrivals: Iterable[tuple[str, Mapping[str, float]]]) -> set[str]:
-    """Returns the sites whose sums took much longer to reach other sites than the median site's.
-
-    An arrival is an owner, with the seconds after which it had each source's site sum.
-    """
-    durations = defaultdict[str, list[float]](list)
-    for owner, source_seconds in arrivals:
-        for source, seconds in source_seconds.items():
-            if {owner, source} <= config.servers.keys() and config.servers[source].site != config.servers[owner].site:
-                durations[config.servers[source].site].append(seconds)
-    # The lower median, because every site's sums are late at the owners in a slow site.
-    typical = {site: statistics.median_low(values) for site, values in durations.items()}
-    limit = SLOW_SITE_FACTOR * statistics.median(typical.values() or [0]) + SLOW_SITE_SLACK_SECONDS
-    return {site for site, seconds in typical.items() if seconds > limit}
 
 
 def place_slices(

@@ -68,25 +68,25 @@ class Reduction:
             return [size // self._slicing.layout.buffer_size * row_size for row_size in self.segment_sizes]
         return self._list_sizes(self._settings.site_sum_bits) if size else []
 
-    def sum_segment(self, name: str, number: int) -> Bytes:
+    def sum_segment(self, name: str, index: int) -> Bytes:
         """Returns one segment of the site sum of aggregator `name`."""
         if self.is_buffer:
-            dtype, span = self._buffer_segments[number]
+            dtype, span = self._buffer_segments[index]
             rows = np.array([payload[span] for payload in self._payloads], np.uint8).reshape(-1, span.stop - span.start)
             return _to_bytes(select_order_statistics(rows.view(dtype), _get_buffer_stride(self.plan)))
-        blocks = self._segments[number]
+        blocks = self._segments[index]
         tensors = self._slicing.layout.block_tensors[self._slicing.block_ranges[self.plan.slice_index]]
         tensor_weights = np.frombuffer(self.plan.weights, np.float32).reshape(len(self._payloads), -1)
         weights, total = tensor_weights.take(tensors[blocks] - tensors[0], axis=1), _allocate_values(blocks)
         compute_weighted_sum(self._payloads, self._settings.upload_bits, weights, total, blocks.start)
         return self._encode(total, blocks, self._settings.site_sum_bits, 1 + self.plan.sources.index(name))
 
-    def combine_segment(self, number: int, site_segments: list[Bytes]) -> Bytes:
+    def combine_segment(self, index: int, site_segments: list[Bytes]) -> Bytes:
         """Returns one segment of the aggregate, given that segment of each of `summing_sources`."""
         if self.is_buffer:
-            rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[number])
-            return _to_bytes(aggregate_buffer(rows.view(self._buffer_segments[number][0])))
-        blocks = self._segments[number]
+            rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[index])
+            return _to_bytes(aggregate_buffer(rows.view(self._buffer_segments[index][0])))
+        blocks = self._segments[index]
         total = _allocate_values(blocks)
         if self._settings.is_coordinate_wise:
             self._rank_values(blocks, total)

@@ -63,10 +63,15 @@ class RoundState:
         self._resend_until = float("-inf")
         self._rejected: tuple[set[int], int] | None = None
 
+    @property
+    def has_receipts(self) -> bool:
+        """Whether any slice has been uploaded, and would have to be sent again if it moved."""
+        return bool(self._receipts)
+
     def set_placement(self, placement: Placement, now: float) -> None:
         """Forgets what lost or restarted aggregators held, and gives the affected workers time to send it again."""
         previous, self.placement = self.placement, placement
-        lost = {name for name, token in previous.incarnations.items() if placement.incarnations.get(name) != token}
+        lost = {name for name, _ in previous.incarnations.items() - placement.incarnations.items()}
         for worker, receipts in self._receipts.items():
             for key in [key for key in receipts if key[1] in lost]:
                 del receipts[key]

@@ -52,8 +52,8 @@ class SliceJob:
         """Returns the aggregate in segment order, once its first segment exists."""
 
         async def iterate_segments() -> AsyncIterator[Bytes]:
-            for number in range(len(self._reduction.segment_sizes)):
-                yield await self._get_segment(number)
+            for index in range(len(self._reduction.segment_sizes)):
+                yield await self._get_segment(index)
 
         await self._get_segment(0)
         return Stream(sum(self._reduction.segment_sizes), iterate_segments())
@@ -69,11 +69,11 @@ class SliceJob:
 
     async def add_site_sum(self, source: str, segments: AsyncIterable[Bytes]) -> None:
         """Gives the owner the site sum of aggregator `source`."""
-        number = 0
+        index = 0
         async for segment in segments:
-            if not (future := self._site_segments[source, number]).done():
+            if not (future := self._site_segments[source, index]).done():
                 future.set_result(segment)
-            number += 1
+            index += 1
             if not self._reduction.is_buffer:
                 self.arrival_seconds[source] = time.monotonic() - self._started_at
 
@@ -81,11 +81,11 @@ class SliceJob:
         """Returns empty segments for a site sum of `size` bytes."""
         return _allocate_segments(self._reduction.split_site_sum(size))
 
-    async def _get_segment(self, number: int) -> Bytes:
-        if number >= len(self._segments):
-            await self._changed.wait_until(lambda: number < len(self._segments) or self._task.done())
-        if number < len(self._segments):
-            return self._segments[number]
+    async def _get_segment(self, index: int) -> Bytes:
+        if index >= len(self._segments):
+            await self._changed.wait_until(lambda: index < len(self._segments) or self._task.done())
+        if index < len(self._segments):
+            return self._segments[index]
         cause = "it was abandoned" if self._task.cancelled() else self._task.exception()
         raise UnavailableError(f"{self._name} has no aggregate of attempt {self._plan.attempt}: {cause}")
 
@@ -96,9 +96,9 @@ class SliceJob:
 
     def _compute_site_sum(self) -> AsyncIterator[Bytes]:
         loop, reduction = asyncio.get_running_loop(), self._reduction
-        numbers = range(len(reduction.split_site_sum(reduction.site_sum_size)))
+        indices = range(len(reduction.split_site_sum(reduction.site_sum_size)))
         return _iterate_results(
-            loop.run_in_executor(_sum_executor, reduction.sum_segment, self._name, number) for number in numbers
+            loop.run_in_executor(_sum_executor, reduction.sum_segment, self._name, index) for index in indices
         )
 
     async def _exchange_site_sum(self) -> None:
@@ -110,18 +110,18 @@ class SliceJob:
             await self._append_segments(read_pieces(response.content, segments))
 
     async def _combine_site_sums(self) -> None:
-        async def combine(number: int) -> Bytes:
-            keys = [(source, number) for source in self._reduction.summing_sources]
+        async def combine(index: int) -> Bytes:
+            keys = [(source, index) for source in self._reduction.summing_sources]
             site_segments = [await self._site_segments[key] for key in keys]
             for key in keys:
                 del self._site_segments[key]
-            return await asyncio.to_thread(self._reduction.combine_segment, number, site_segments)
+            return await asyncio.to_thread(self._reduction.combine_segment, index, site_segments)
 
-        numbers = range(len(self._reduction.segment_sizes))
+        indices = range(len(self._reduction.segment_sizes))
         await gather_all(
             [
                 self.add_site_sum(self._name, self._compute_site_sum()),
-                self._append_segments(_iterate_results(start_task(combine(number)) for number in numbers)),
+                self._append_segments(_iterate_results(start_task(combine(index)) for index in indices)),
             ]
         )
 

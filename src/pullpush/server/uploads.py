@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import secrets
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +26,8 @@ class HeldSlice:
 
     receipt: Receipt
     payload: Bytes
+    buffer: Bytes
+    """The allocation that `payload` is a prefix of."""
 
 
 class Uploads:
@@ -36,7 +39,8 @@ class Uploads:
         self.round = -1
         self.held: dict[tuple[int, int], HeldSlice] = {}
         self._arriving: dict[tuple[int, int], asyncio.Task[HeldSlice]] = {}
-        self._free_buffers: dict[int, list[Bytes]] = {}  # By size. Reuse avoids a page fault per 4 KiB.
+        self._free_buffers = defaultdict[int, list[Bytes]](list)  # By size. Reuse avoids a page fault per 4 KiB.
+        self._max_payload_size = max(slicing.get_payload_size(index, bits) for index in range(slicing.buffer_index))
         self._tokens = itertools.count(secrets.randbits(62))
 
     def open_round(self, round_number: int) -> None:
@@ -44,9 +48,9 @@ class Uploads:
         self.round = round_number
         for task in self._arriving.values():
             task.cancel()
-        self._free_buffers = {}
+        self._free_buffers.clear()
         for held in self.held.values():
-            self._free_buffers.setdefault(len(held.payload), []).append(held.payload)
+            self._free_buffers[len(held.buffer)].append(held.buffer)
         self.held = {}
 
     def discard(self, tokens: list[int]) -> None:
@@ -70,7 +74,7 @@ class Uploads:
             return None
         if previous := self._arriving.get(key):
             previous.cancel()
-        task = self._arriving[key] = asyncio.create_task(self._read(worker, index, header, body))
+        task = self._arriving[key] = asyncio.create_task(self._read_slice(worker, index, header, body))
         try:
             await asyncio.wait([task])
         finally:
@@ -85,10 +89,13 @@ class Uploads:
         self.held[key] = task.result()
         return self.held[key].receipt
 
-    async def _read(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> HeldSlice:
+    async def _read_slice(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> HeldSlice:
         size = self.slicing.get_payload_size(index, self.bits)
-        free = self._free_buffers.get(size)
-        payload = free.pop() if free else np.empty(size, np.uint8)
+        # Slices differ by up to a block. With one capacity for all, a new placement reuses the old one's buffers.
+        capacity = size if index == self.slicing.buffer_index else self._max_payload_size
+        free = self._free_buffers[capacity]
+        buffer = free.pop() if free else np.empty(capacity, np.uint8)
+        payload = buffer[:size]
         try:
             await read_into(body, payload)
             if size <= _MAX_INLINE_BYTES:
@@ -97,9 +104,9 @@ class Uploads:
                 measures = await asyncio.to_thread(self._measure, index, payload)
         except BaseException:
             # The traceback keeps the buffer until a full garbage collection, so each retry would add one.
-            self._free_buffers.setdefault(size, []).append(payload)
+            self._free_buffers[capacity].append(buffer)
             raise
-        return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measures), payload)
+        return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measures), payload, buffer)
 
     def _measure(self, index: int, payload: Bytes) -> tuple[bytes, bytes]:
         if index == self.slicing.buffer_index:

@@ -77,7 +77,7 @@ class ArrayWorker:
         self.config = load_worker_config(cluster_file)
         self.index = _resolve_index(self.config, index)
         self.milestones: dict[str, float] = {}
-        """When the last round's update was `encoded` and `delivered`, and the round `committed` and `verified`."""
+        """When the last round was `encoded`, `delivered`, `sealed`, `committed` and `verified`."""
         self._thread = LoopThread()
         self._connection: Connection
         try:
@@ -142,6 +142,7 @@ class ArrayWorker:
         if self._round is None or self._round.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
         number, stopped_at = self._round.number, time.monotonic()
+        step_count = min(step_count, self.config.run.local_steps)  # A loop with several steps per batch can pass H.
         train_seconds, refusal, self._nonce = stopped_at - self._started_at, None, None
         if not self._is_superseded():
             names = [spec.name for spec in self.layout.get_specs("parameter")]
@@ -160,7 +161,9 @@ class ArrayWorker:
         announcement = self._thread.run(self._connection.wait_for_head(number))
         is_included = self._nonce is not None and announcement.sealed_nonce == self._nonce
         self._catch_up(announcement.head, is_included)
-        self.milestones |= {"committed": self._connection.opened_at, "verified": time.monotonic()}
+        connection = self._connection
+        self.milestones |= {"sealed": connection.sealed_at, "committed": connection.opened_at}
+        self.milestones["verified"] = time.monotonic()
         waited_seconds = time.monotonic() - stopped_at if is_included else None
         self._report(
             WorkerReport("verified", self.verified_commit.round, waited_seconds, train_seconds * (not is_included))
@@ -274,7 +277,10 @@ class ArrayWorker:
 
 
 def _resolve_index(config: Config, index: int | None) -> int:
-    text = os.environ.get(WORKER_INDEX_VARIABLE, "") if index is None else str(index)
+    assigned = os.environ.get(WORKER_INDEX_VARIABLE, "")
+    text = assigned if index is None else str(index)
+    if assigned and assigned != text:
+        raise ConfigError(f"`index` is {index}, but {WORKER_INDEX_VARIABLE} is {assigned}; omit `index`")
     if not text:
         raise ConfigError(f"no worker index: pass `index`, set {WORKER_INDEX_VARIABLE}, or use `pullpush workers`")
     if not text.isdecimal() or int(text) >= config.worker_count:

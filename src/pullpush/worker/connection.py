@@ -58,7 +58,7 @@ class Connection:
         self._index, self._site = index, config.worker_sites[index]
         self.announcement: Announcement | None = None
         """The newest round ever announced. It never goes back."""
-        self.opened_at = 0.0
+        self.opened_at = self.sealed_at = 0.0
         self.due_at = float("inf")
         """When the open round's contribution must have arrived, on this machine's monotonic clock."""
         self.refusal: str | None = None
@@ -225,6 +225,7 @@ class Connection:
             task.cancel()
         round_number, attempt, slicing = announcement.head.round + 1, announcement.attempt, self._slicing
         assert slicing is not None
+        self.sealed_at = time.monotonic()
 
         async def prefetch(index: int) -> Bytes:
             name, output = announcement.placement.sites[self._site][index], self._buffers[index]
