@@ -4,12 +4,14 @@ import json
 from collections.abc import Iterable, Mapping
 from os import PathLike
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
 
+from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.protocol.files import write_durably
 from pullpush.protocol.layout import DTYPES, Array, Layout, TensorSpec, describe_arrays
@@ -27,13 +29,17 @@ def save_model(
 ) -> None:
     """Writes a model atomically. Without `specs`, floating-point arrays are parameters and the others buffers."""
     layout = Layout(specs or describe_arrays(tensors))
-    header = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
+    all_metadata = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
     arrays = {name: np.asarray(array, order="C") for name, array in tensors.items()}
-    write_durably(Path(path), [safetensors.numpy.save(arrays, header)])
+    header, data = _split_file(safetensors.numpy.save(arrays))
+    # The library writes metadata in a random order, and one model must always give the same bytes.
+    text = msgspec.json.encode({"__metadata__": all_metadata, **header}, order="sorted")
+    text += b" " * (-len(text) % 8)
+    write_durably(Path(path), [len(text).to_bytes(8, "little"), text, data])
 
 
 def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
-    """Returns the tensors of a safetensors file, and their specs if pullpush wrote it. Refuses NaN and infinity."""
+    """Returns a safetensors file's tensors in name order, and their specs if it has any. Refuses NaN and infinity."""
     try:
         content = Path(path).read_bytes()
         entries = safetensors.deserialize(content)
@@ -42,7 +48,7 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
     except safetensors.SafetensorError as error:
         raise ConfigError(f"{path}: not a safetensors file: {error}") from None
     tensors = {}
-    for name, entry in entries:
+    for name, entry in sorted(entries):
         if entry["dtype"] not in _DTYPE_BY_CODE:
             raise ConfigError(f"{path}: tensor {name!r} has the unsupported dtype {entry['dtype']}")
         tensors[name] = np.frombuffer(entry["data"], _DTYPE_BY_CODE[entry["dtype"]]).reshape(entry["shape"])
@@ -50,7 +56,7 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
             raise ConfigError(
                 f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
             )
-    metadata = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")]).get("__metadata__") or {}
+    metadata = _split_file(content)[0].get("__metadata__") or {}
     if _SPECS_KEY not in metadata:
         return tensors, None
     try:
@@ -62,3 +68,9 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
     }:
         raise ConfigError(f"{path}: the metadata {_SPECS_KEY} does not describe the file's tensors")
     return tensors, specs
+
+
+def _split_file(content: bytes) -> tuple[dict[str, Any], Bytes]:
+    """Returns the header and the tensor data of a valid safetensors file."""
+    end = 8 + int.from_bytes(content[:8], "little")
+    return json.loads(content[8:end]), np.frombuffer(content, np.uint8, offset=end)
