@@ -4,7 +4,6 @@ etcd has a certificate authority of its own, so no worker's certificate is valid
 """
 
 import ipaddress
-import os
 import secrets
 import ssl
 from dataclasses import dataclass
@@ -13,6 +12,7 @@ from pathlib import Path
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from pullpush.protocol.files import create_directory, write_durably
 
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
@@ -82,12 +82,11 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
     from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
     directory = config.resolve_path(config.run.credentials_directory)
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(directory, 0o700)
     pem, now = serialization.Encoding.PEM, datetime.now(UTC)
 
     def write_secret(name: str, content: bytes) -> None:
-        with open(os.open(directory / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-            file.write(content)
+        write_durably(directory / name, [content], 0o600)
 
     def issue(name: str, authority: str | None, extensions: list[x509.ExtensionType]) -> tuple[bytes, bytes]:
         key = signer = ec.generate_private_key(ec.SECP256R1())

@@ -29,19 +29,19 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def create_directory(directory: Path) -> None:
+def create_directory(directory: Path, mode: int = 0o777) -> None:
     """Creates a directory and its parents so that they survive a power loss."""
     if not directory.is_dir():
         create_directory(directory.parent)
-        directory.mkdir(exist_ok=True)
+        directory.mkdir(mode, exist_ok=True)
         sync_directory(directory.parent)
 
 
-def write_durably(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+def write_durably(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o666) -> None:
     """Replaces `path` with the concatenated pieces. After a power loss it has the old or the new content."""
     temporary = path.with_name(f"{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
     try:
-        with temporary.open("wb") as file:
+        with open(os.open(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
             file.writelines(np.frombuffer(piece, np.uint8).data for piece in pieces)
             file.flush()
             os.fsync(file.fileno())
