@@ -16,6 +16,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS, LoopThread, gather_all, start_task
 from pullpush.protocol.credentials import OPERATOR
+from pullpush.protocol.head import read_live_head, read_stored_head
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.model_file import save_model
@@ -27,7 +28,6 @@ from pullpush.protocol.sources import (
     ReplicaSource,
     Source,
     check_parent,
-    get_head_round,
 )
 from pullpush.protocol.store import Store
 from pullpush.protocol.transport import Transport
@@ -64,8 +64,8 @@ class Client:
         if self.config:
             replicas = self.config.get_servers("replica") if self.config.is_single_host else []
             directories = [self.config.get_data_directory(replica.name) for replica in replicas]
-        self._directories = DirectorySource([Store(directory) for directory in directories])
-        self._source: Source = self._directories
+        self._stores = [Store(directory) for directory in directories]
+        self._source: Source = DirectorySource(self._stores)
         self._head: Record | None = None
         self._state: ModelState | None = None
         self._state_round: int | None = None
@@ -196,7 +196,7 @@ class Client:
         if isinstance(self._source, ReplicaSource):
             found = self._thread.run(self._source.read_timings())
         else:
-            found = [timings for store in self._directories.stores for timings in store.read_timings()]
+            found = [timings for store in self._stores for timings in store.read_timings()]
         return [timings for _, timings in sorted({timings.round: timings for timings in found}.items())]
 
     def get_status(self) -> RunStatus:
@@ -226,7 +226,7 @@ class Client:
             self._transport = Transport(config, OPERATOR)
             self._replicas = ReplicaSource(self._transport)
             start_task(self._transport.follow_config())
-        elif self._directories.stores[0].find_last_round() < 0:
+        elif self._stores[0].find_last_round() < 0:
             raise ConfigError(f"{self._path} holds no committed round; give a cluster file or an archive")
 
     def _get_transport(self) -> Transport:
@@ -248,51 +248,22 @@ class Client:
                     self._thread.run(self._read_head(None))
 
     async def _read_head(self, awaited_round: int | None) -> Record:
-        """Takes the newest record among a majority of ready replicas, then waits until a majority holds it."""
-        statuses, answer_count = await self._read_majority(awaited_round, -1) if self.config else ([], 0)
-        if answer_count == 0 and (stores := self._directories.stores):
-            last_rounds = [store.find_last_round() for store in stores]
-            if (last := max(last_rounds)) < 0:
-                raise UnavailableError("no replica answers, and no round is stored on this machine")
-            if last_rounds.count(last) <= len(stores) // 2:
-                directory = stores[last_rounds.index(last)].directory
-                raise UnavailableError(
-                    f"round {last} is on a minority of replicas; resume the run, or read {directory}"
-                )
-            self._source, head = self._directories, await self._directories.read_record(last)
+        head = (
+            await read_live_head(self._replicas, self.config.replica_majority, awaited_round) if self.config else None
+        )
+        source: Source
+        if head:
+            source = self._replicas
         else:
-            majority = self._get_transport().config.replica_majority
-            if len(statuses) >= majority and len({get_head_round(status) for status in statuses}) > 1:
-                newest = max(map(get_head_round, statuses))
-                statuses, _ = await self._read_majority(newest, newest)
-            if len(statuses) < majority:
-                raise UnavailableError(f"only {len(statuses)} replicas are reachable and up to date; {majority} needed")
-            # Replicas that are ahead extend the oldest head, but a minority's head can be an abandoned one.
-            oldest = min(statuses, key=get_head_round).head
-            if oldest is None:
-                raise UnavailableError("round 0 is not committed yet")
-            if any(each.head and each.head.round == oldest.round and each.head != oldest for each in statuses):
-                raise UnavailableError(f"the replicas disagree on round {oldest.round}")
-            self._source, head = self._replicas, oldest
+            head, source = await asyncio.to_thread(read_stored_head, self._stores)
         if self._head and head.round < self._head.round:
             raise UnavailableError(
                 f"the replicas have round {head.round}, but round {self._head.round} was read before"
             )
-        self._head = head
+        self._head, self._source = head, source
         if self._transport:
             self._replicas.head = head
         return head
-
-    async def _read_majority(self, awaited_round: int | None, min_round: int) -> tuple[list[ReplicaStatus], int]:
-        """Returns the statuses of ready replicas at `min_round` or later, and how many replicas answered at all."""
-
-        def select(statuses: list[ReplicaStatus]) -> list[ReplicaStatus]:
-            return [status for status in statuses if status.is_ready and get_head_round(status) >= min_round]
-
-        majority = self._get_transport().config.replica_majority
-        replies = await self._replicas.read_statuses(awaited_round, lambda found: len(select(found)) >= majority)
-        answers = [status for status in replies.values() if status]
-        return select(answers), len(answers)
 
     def _resolve_round(self, round_number: int | None) -> int:
         if round_number is None or self._head is None or round_number > self._head.round:

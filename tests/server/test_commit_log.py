@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import random
-from base64 import b64encode
+import re
+import zlib
 
 import msgspec
 import pytest
 
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.local.local_cluster import LocalCluster
-from pullpush.config import RunSettings
+from pullpush.config import MAX_WORKER_COUNT, RunSettings
+from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import OPERATOR
-from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.records import Commit, Record, SealedContribution
 from pullpush.protocol.transport import Transport
 from pullpush.server import etcd_log, sqlite_log
 from tests.cli.commands import wait_until
@@ -21,12 +23,14 @@ NAMES = ("first", "second", "third")
 
 
 @pytest.fixture
-def etcd_config(tmp_path):
+def etcd_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(etcd_log, "LEASE_SECONDS", 1000)
+    monkeypatch.setattr(etcd_log, "_HEDGE_SECONDS", 1000)  # A repeated campaign may report a win as a loss.
     with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=1, use_etcd=True) as cluster:
         for server in (*cluster.config.get_servers("etcd"), *cluster.config.get_servers("replica")):
             cluster.processes[server.name].start()
         wait_until(lambda: all(map(EtcdGateway(cluster.config).is_voting, cluster.config.get_servers("etcd"))))
-        yield cluster.config
+        yield cluster
 
 
 @contextlib.asynccontextmanager
@@ -42,6 +46,12 @@ def create_record(parent, attempt):
     return Record(commit=commit, config_hash="", committed_at=0)
 
 
+def flip_bit(content, index):
+    damaged = bytearray(content)
+    damaged[index] ^= 1
+    return bytes(damaged)
+
+
 async def check_random_operations(log, seed):
     generator, leader, epochs, records = random.Random(seed), None, [], [await log.read_head()]
     for step in range(300):
@@ -54,6 +64,7 @@ async def check_random_operations(log, seed):
                 leader, epochs = name, [*epochs, epoch]
         else:
             epoch, parent = generator.choice(epochs[-2:]), generator.choice(records[-2:])
+            assert await log.is_leading(epoch) == (epoch == epochs[-1])
             record = create_record(parent, str(step))
             is_swapped = await log.swap_head(epoch, parent, record)
             assert is_swapped == ((epoch, parent) == (epochs[-1], records[-1]))
@@ -68,24 +79,82 @@ def test_sqlite_log_swaps_only_for_the_newest_epoch_and_head(tmp_path, monkeypat
     asyncio.run(check_random_operations(sqlite_log.SqliteLog(tmp_path / "log.sqlite"), 0))
 
 
-def test_etcd_log_swaps_only_for_the_newest_epoch_and_head(etcd_config, monkeypatch):
-    monkeypatch.setattr(etcd_log, "LEASE_SECONDS", 1000)
-    monkeypatch.setattr(etcd_log, "_HEDGE_SECONDS", 1000)  # A repeated campaign may report a win as a loss.
-
+def test_etcd_log_swaps_only_for_the_newest_epoch_and_head(etcd_cluster):
     async def check():
-        async with open_etcd_log(etcd_config) as log:
+        async with open_etcd_log(etcd_cluster.config) as log:
             await check_random_operations(log, 0)
 
     asyncio.run(check())
 
 
-def test_uncompressed_head_is_still_read(etcd_config):
-    record = create_record(None, "1-ab")
-    request = {"key": b64encode(b"/pullpush/head").decode(), "value": b64encode(msgspec.json.encode(record)).decode()}
-    EtcdGateway(etcd_config).call(etcd_config.servers["etcd-0"], "kv/put", request)
+def test_damaged_sqlite_head_is_reported_with_its_remedy(tmp_path):
+    """SQLite has no checksums."""
+    log = sqlite_log.SqliteLog(tmp_path / "log.sqlite")
+
+    async def read_damaged_head():
+        await log.swap_head(0, None, create_record(None, "1-ab"))
+        [(head,)] = log._connection.execute("SELECT head FROM log")
+        log._connection.execute("UPDATE log SET head = ?", [flip_bit(head, -3)])
+        await log.read_head()
+
+    with pytest.raises(UnavailableError, match=r"log\.sqlite is damaged.*delete"):
+        asyncio.run(read_damaged_head())
+
+
+def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_cluster):
+    """etcd's database has no checksums for values."""
+    config, record = etcd_cluster.config, create_record(None, "1-ab")
+    path, value = config.get_data_directory("etcd-0") / "member/snap/db", zlib.compress(msgspec.json.encode(record))
+
+    async def write_head():
+        async with open_etcd_log(config) as log:
+            await log.swap_head(await log.acquire_leadership("first", set()), None, record)
 
     async def read_head():
-        async with open_etcd_log(etcd_config) as log:
+        async with open_etcd_log(config) as log:
+            with pytest.raises(UnavailableError, match="etcd-0 holds a damaged head"):
+                await log.read_head()
             return await log.read_head()
 
+    asyncio.run(write_head())
+    wait_until(lambda: value in path.read_bytes())
+    with path.open("r+b") as file:  # The member has the file mapped, so it sees the change.
+        content = file.read()
+        for match in re.finditer(re.escape(value), content):
+            file.seek(match.start())
+            file.write(flip_bit(value, -1))
     assert asyncio.run(read_head()) == record
+
+
+def test_record_of_the_largest_fleet_fits_an_etcd_request_and_a_larger_one_is_refused(etcd_cluster):
+    generator, first = random.Random(0), create_record(None, "1-ab")
+    sealed = tuple(
+        SealedContribution(worker, 500, generator.random(), generator.random(), generator.randbytes(8).hex())
+        for worker in range(MAX_WORKER_COUNT)
+    )
+    largest = msgspec.structs.replace(first, sealed=sealed, contributors=tuple(range(MAX_WORKER_COUNT)))
+    oversized = msgspec.structs.replace(first, config_hash=generator.randbytes(1_600_000).hex())
+
+    async def check():
+        async with open_etcd_log(etcd_cluster.config) as log:
+            epoch = await log.acquire_leadership("first", set())
+            with pytest.raises(ConfigError, match="shorten the tensors' names"):
+                await log.swap_head(epoch, None, oversized)
+            assert await log.swap_head(epoch, None, largest)
+            assert await log.read_head() == largest
+
+    asyncio.run(check())
+
+
+def test_sqlite_log_uses_no_syntax_newer_than_the_oldest_supported_library(tmp_path):
+    """Python 3.11 runs with the system's SQLite, which is 3.34 on RHEL 9. RETURNING needs 3.35, and JSON 3.38."""
+    log, statements = sqlite_log.SqliteLog(tmp_path / "log.sqlite"), []
+
+    async def lead():
+        await log.read_head()
+        log._connection.set_trace_callback(statements.append)
+        epoch = await log.acquire_leadership("first", {"second"})
+        return await log.renew_leadership(epoch) and await log.swap_head(epoch, None, create_record(None, "1-ab"))
+
+    assert asyncio.run(lead())
+    assert statements and not re.search("RETURNING|json_", " ".join(statements))

@@ -1,12 +1,17 @@
 """The commit log decides who leads and which record is the head. Replicas keep the older records."""
 
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Set
 
-from pullpush.errors import PullPushError
+import msgspec
+
+from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
+MAX_HEAD_BYTES = 1_500_000
+"""etcd refuses a request of more than 1.5 MiB. Only round 0's record, with the tensors' names, can be that large."""
 
 
 class DeposedError(PullPushError):
@@ -16,6 +21,25 @@ class DeposedError(PullPushError):
 def get_head_id(record: Record | None) -> str:
     """Returns what a compare-and-swap compares: empty before round 0."""
     return f"{record.round}:{record.commit.attempt}" if record else ""
+
+
+def encode_head(record: Record) -> bytes:
+    """Returns zlib-compressed JSON. zlib adds the checksum that neither etcd's nor SQLite's database has."""
+    content = zlib.compress(msgspec.json.encode(record))
+    if len(content) > MAX_HEAD_BYTES:
+        raise ConfigError(
+            f"the record of round {record.round} compresses to {len(content):,} bytes, and the limit is "
+            f"{MAX_HEAD_BYTES:,}; shorten the tensors' names"
+        )
+    return content
+
+
+def decode_head(content: bytes) -> Record:
+    """Returns what `encode_head` encoded. Raises IntegrityError if `content` is damaged."""
+    try:
+        return msgspec.json.decode(zlib.decompress(content), type=Record)
+    except zlib.error as error:
+        raise IntegrityError(str(error)) from None
 
 
 class CommitLog(ABC):
@@ -28,6 +52,10 @@ class CommitLog(ABC):
     @abstractmethod
     async def renew_leadership(self, epoch: int) -> bool:
         """Extends the lease. Returns False if it is lost."""
+
+    @abstractmethod
+    async def is_leading(self, epoch: int) -> bool:
+        """Returns whether `epoch` has no successor yet. A renewal can still succeed shortly after a takeover."""
 
     @abstractmethod
     async def read_head(self) -> Record | None:

@@ -45,6 +45,8 @@ class Coordinator(Service):
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
+        self._confirmation_lock = asyncio.Lock()
+        self._confirmed_at = -math.inf
         self._problem = "starting"
         self._failure: str | None = None
         self._connected: set[int] = set()
@@ -120,6 +122,20 @@ class Coordinator(Service):
             raise UnavailableError(self._problem)
         return self._leader
 
+    async def _confirm_leadership(self) -> None:
+        """Raises UnavailableError unless this coordinator still led at some time after the call began.
+
+        A restarted worker has no high-water mark, so a deposed leader could give it an older round. Callers that wait
+        together share one read of the log.
+        """
+        called_at = time.monotonic()
+        async with self._confirmation_lock:
+            epoch, started_at = self._get_leader().get_announcement().epoch, time.monotonic()
+            if self._confirmed_at <= called_at:
+                if not await self._log.is_leading(epoch):
+                    raise UnavailableError(f"epoch {epoch} has ended")
+                self._confirmed_at = started_at
+
     def _authorize_worker(self, call: Call) -> int:
         return self.get_worker_index(call, self._leader.run.revoked if self._leader else ())
 
@@ -168,6 +184,7 @@ class Coordinator(Service):
 
     async def _handle_join(self, call: Call) -> JoinReply:
         self._authorize_worker(call)
+        await self._confirm_leadership()
         run = self._get_leader().run
         return JoinReply(run.slicing.manifest, run.first_commit, run.recent_commits)
 

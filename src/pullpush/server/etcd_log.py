@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Set
 from typing import Any
@@ -12,12 +11,12 @@ import msgspec
 from yarl import URL
 
 from pullpush.config import ServerSpec
-from pullpush.errors import UnavailableError
+from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.concurrency import start_task
 from pullpush.protocol.credentials import ETCD_CLIENT, create_tls_context
 from pullpush.protocol.records import Record
 from pullpush.protocol.transport import Transport
-from pullpush.server.commit_log import LEASE_SECONDS, CommitLog, get_head_id
+from pullpush.server.commit_log import LEASE_SECONDS, CommitLog, decode_head, encode_head, get_head_id
 
 _HEDGE_SECONDS = 0.4
 _MAX_TRY_COUNT = 8
@@ -44,6 +43,7 @@ class EtcdLog(CommitLog):
         context = create_tls_context(transport.config, ETCD_CLIENT)
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context))
         self._preferred = ""
+        self._damaged = ""
         self._lease = ""
 
     async def _post_to(self, member: ServerSpec, path: str, body: dict[str, Any]) -> dict[str, Any]:
@@ -54,9 +54,9 @@ class EtcdLog(CommitLog):
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise UnavailableError(f"{member.name}: {error}") from error
         if response.status != 200 or "error" in reply:
-            raise UnavailableError(f"{member.name}: {reply.get('error')}")
+            raise UnavailableError(f"{member.name}: {reply.get('message') or reply.get('error')}")
         self._preferred = member.name
-        return reply
+        return reply | {"member": member.name}
 
     async def _post(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
         """Repeats a slow request on the next member, since etcd holds one for 7 s across an election.
@@ -64,7 +64,9 @@ class EtcdLog(CommitLog):
         Every request here is a read, idempotent, or a compare-and-swap, so repeats are safe.
         """
         members = self._transport.config.get_servers("etcd")
-        members.sort(key=lambda member: (member.name != self._preferred, member.site != self._site))
+        members.sort(
+            key=lambda each: (each.name == self._damaged, each.name != self._preferred, each.site != self._site)
+        )
         pending: set[asyncio.Task[dict[str, Any]]] = set()
         cause = "no reply"
         try:
@@ -84,17 +86,17 @@ class EtcdLog(CommitLog):
                 task.cancel()
         raise UnavailableError(f"etcd has no reachable majority ({cause})")
 
-    async def _read(self, key: str) -> dict[str, Any]:
-        entry: dict[str, Any] = (await self._post("kv/range", {"key": key})).get("kvs", [{}])[0]
+    async def _read_leader(self) -> dict[str, str]:
+        entry: dict[str, str] = (await self._post("kv/range", {"key": _LEADER})).get("kvs", [{}])[0]
         return entry
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
-        entry = await self._read(_LEADER)
+        entry = await self._read_leader()
         if entry and entry["value"] not in map(_encode, (name, *lost)):
             return None
         self._lease = (await self._post("lease/grant", {"TTL": LEASE_SECONDS}))["ID"]
         transaction = {
-            "compare": [_compare_revision(_LEADER, entry.get("mod_revision", 0))],
+            "compare": [_compare_revision(_LEADER, int(entry.get("mod_revision", 0)))],
             "success": [{"request_put": {"key": _LEADER, "value": _encode(name), "lease": self._lease}}],
         }
         reply = await self._post("kv/txn", transaction)
@@ -108,12 +110,18 @@ class EtcdLog(CommitLog):
         reply = await self._post("lease/keepalive", {"ID": self._lease})
         return int(reply["result"].get("TTL", 0)) > 0
 
+    async def is_leading(self, epoch: int) -> bool:
+        entry = await self._read_leader()
+        # Revisions repeat after etcd is reset or rolled back; lease ids do not.
+        return (entry.get("mod_revision"), entry.get("lease")) == (str(epoch), self._lease)
+
     async def read_head(self) -> Record | None:
-        entry = await self._read(_HEAD)
-        if not entry:
-            return None
-        value = b64decode(entry["value"])
-        return msgspec.json.decode(value if value.startswith(b"{") else zlib.decompress(value), type=Record)
+        reply = await self._post("kv/range", {"key": _HEAD})
+        try:
+            return decode_head(b64decode(reply["kvs"][0]["value"])) if "kvs" in reply else None
+        except IntegrityError as error:
+            self._damaged = reply["member"]
+            raise UnavailableError(f"{self._damaged} holds a damaged head ({error}); restart it") from None
 
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
         head_id = _encode(get_head_id(record))
@@ -122,8 +130,7 @@ class EtcdLog(CommitLog):
             "compare": [_compare_revision(_LEADER, epoch), is_expected if expected else _compare_revision(_HEAD_ID, 0)],
             "success": [
                 {"request_put": {"key": _HEAD_ID, "value": head_id}},
-                # Compressed, because every member keeps at least its last 5,000 log entries in memory.
-                {"request_put": {"key": _HEAD, "value": _encode(zlib.compress(msgspec.json.encode(record)))}},
+                {"request_put": {"key": _HEAD, "value": _encode(encode_head(record))}},
             ],
             "failure": [{"request_range": {"key": _HEAD_ID}}],
         }

@@ -20,7 +20,7 @@ from pullpush.protocol.model_state import ModelState, Slicing, compute_model_has
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, get_fixed_settings
 from pullpush.protocol.sources import ReplicaSource, get_blob_path, get_head_round
 from pullpush.server.attempt import compute_config_hash, create_attempt_id
-from pullpush.server.commit_log import CommitLog, DeposedError
+from pullpush.server.commit_log import CommitLog, DeposedError, encode_head
 from pullpush.server.placement import choose_slice_count
 from pullpush.server.replica_group import ReplicaGroup
 
@@ -71,8 +71,13 @@ async def recover_run(
     def has_majority(statuses: list[ReplicaStatus]) -> bool:
         return sum(status.is_ready for status in statuses) >= config.replica_majority
 
+    def is_conclusive(statuses: list[ReplicaStatus]) -> bool:
+        """With two records of one round, only the other replicas can tell which of them a majority holds."""
+        commits = {status.head.commit for status in statuses if status.head}
+        return has_majority(statuses) and len(commits) == len({commit.round for commit in commits})
+
     replies, logged, revoked = await asyncio.gather(
-        source.read_statuses(is_enough=has_majority), log.read_head(), log.read_revoked()
+        source.read_statuses(is_enough=is_conclusive), log.read_head(), log.read_revoked()
     )
     statuses = [status for status in replies.values() if status]
     if not has_majority(statuses):
@@ -146,4 +151,6 @@ def _create_first_record(config: Config, epoch: int) -> Record:
     state.load_tensors(tensors)  # Rounds float64 parameters, as the replicas will.
     model_hash = compute_model_hash(state.get_tensors())
     commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=model_hash)
-    return Record(commit=commit, config_hash=compute_config_hash(config), committed_at=time.time(), manifest=manifest)
+    record = Record(commit=commit, config_hash=compute_config_hash(config), committed_at=time.time(), manifest=manifest)
+    encode_head(record)  # Refuses an oversized record before the replicas store a snapshot for it.
+    return record
