@@ -126,11 +126,23 @@ async def maintain_tasks(
             task.cancel()
 
 
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """Returns a uvloop that does not log a write that races with a connection reset; the request itself raises."""
+
+    def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if not context["message"].startswith("Fatal error on SSL"):
+            loop.default_exception_handler(context)
+
+    loop = uvloop.new_event_loop()
+    loop.set_exception_handler(handle_exception)
+    return loop
+
+
 class LoopThread:
     """An event loop on a daemon thread, for the blocking interfaces."""
 
     def __init__(self) -> None:
-        self.loop = uvloop.new_event_loop()
+        self.loop = create_event_loop()
         self._thread = threading.Thread(target=self.loop.run_forever, name="pullpush", daemon=True)
         self._thread.start()
         atexit.register(self._stop)  # A uvloop thread that wakes during interpreter shutdown crashes the process.

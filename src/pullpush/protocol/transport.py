@@ -44,17 +44,15 @@ def _release_inherited_sockets() -> None:
     _open_sockets.clear()
 
 
-# uvloop reports a write that races with a connection reset as fatal; the request's own error handling covers it.
-logging.getLogger("asyncio").addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL"))
 os.register_at_fork(after_in_child=_release_inherited_sockets)
 
 
 def enable_dead_peer_detection(connection: socket.socket) -> None:
     """Makes the kernel fail a connection whose peer stops acknowledging, even while it is idle."""
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    for name, value in (("TCP_KEEPIDLE", 3), ("TCP_KEEPINTVL", 1), ("TCP_USER_TIMEOUT", TCP_TIMEOUT_SECONDS * 1000)):
-        if hasattr(socket, name):
-            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 3)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TCP_TIMEOUT_SECONDS * 1000)
 
 
 def _create_socket(address: tuple[Any, ...]) -> socket.socket:

@@ -7,11 +7,11 @@ import logging
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
-import uvloop
 from threadpoolctl import threadpool_limits
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from pullpush.protocol.concurrency import create_event_loop
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.coordinator import Coordinator
 from pullpush.server.replica import Replica
@@ -49,5 +49,5 @@ def run_server(config: Config, name: str) -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
         await _SERVICES[config.servers[name].role](config, name).serve()
 
-    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
         runner.run(serve())
