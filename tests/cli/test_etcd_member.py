@@ -1,12 +1,15 @@
 """Real etcd members that lose, roll back or damage their disks while a run goes on."""
 
+import platform
 import shutil
 import signal
+import socket
 
 import numpy as np
 import pytest
 
 from pullpush import ArrayWorker, Client, ConfigError, save_model
+from pullpush.cli.launch.etcd_command import build_environment
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.etcd_member import request_reset
 from pullpush.cli.local.local_cluster import LocalCluster
@@ -151,3 +154,19 @@ def test_majority_of_empty_disks_waits_for_the_operator_and_loses_no_round(clust
     assert commit_round(cluster) == 2
     with Client(cluster.config.path) as client:
         assert list(client.verify())[1] == head
+
+
+def test_member_waits_for_a_port_that_its_killed_predecessor_still_holds(cluster):
+    name, old_id = find_follower(cluster)
+    server, process = cluster.config.servers[name], cluster.processes[name]
+    process.kill()
+    wait_until(lambda: not EtcdGateway.is_listening(server))
+    with socket.create_server((server.host, server.port)):
+        process.start()
+        assert process.wait(5) is None
+    check_rejoined_as_learner(cluster, name, old_id)
+
+
+def test_etcd_is_allowed_to_run_on_arm(monkeypatch):
+    monkeypatch.setattr(platform, "machine", lambda: "aarch64")
+    assert build_environment()["ETCD_UNSUPPORTED_ARCH"] == "arm64"

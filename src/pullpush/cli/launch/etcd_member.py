@@ -7,25 +7,29 @@ Usage: python -m pullpush.cli.launch.etcd_member CLUSTER_FILE MEMBER_NAME
 
 import asyncio
 import contextlib
-import os
+import errno
 import secrets
 import shutil
 import socket
 import subprocess
 import sys
 import time
-from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from yarl import URL
-
+from pullpush.cli.launch.etcd_command import (
+    build_command,
+    build_environment,
+    get_bootstrap_flags,
+    get_listen_addresses,
+    get_peer_url,
+)
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.processes import log_event
-from pullpush.cli.launch.topology import find_etcd, get_replica_client_identity
+from pullpush.cli.launch.topology import get_replica_client_identity
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol import files
-from pullpush.protocol.credentials import ETCD_AUTHORITY, Identity, get_credentials_path
+from pullpush.protocol.credentials import Identity
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.transport import Transport
 
@@ -33,7 +37,7 @@ MIN_FREE_BYTES = 256 * 2**20
 _POLL_SECONDS = 0.1
 _HEALTHY_POLL_SECONDS = 2.0
 _ELECTION_SECONDS = 5.0
-_TIMING_FLAGS = ("--heartbeat-interval=100", "--election-timeout=1000", "--pre-vote")
+_PORT_TIMEOUT_SECONDS = 10.0
 
 
 def request_reset(config: Config, name: str) -> None:
@@ -51,12 +55,16 @@ def _get_reset_path(config: Config, name: str) -> Path:
     return config.get_data_directory(name).with_name(f"{name}.reset")
 
 
-def _format_url(host: str, port: int | None) -> str:
-    return f"https://{URL.build(scheme='https', host=host).host_subcomponent}:{port}"
-
-
-def _get_peer_url(member: ServerSpec) -> str:
-    return _format_url(member.host, member.peer_port)
+def _wait_for_free_port(host: str, port: int) -> None:
+    """Raises OSError if the address cannot be bound. A killed etcd keeps its ports until its last fsync returns."""
+    deadline = time.monotonic() + _PORT_TIMEOUT_SECONDS
+    while True:
+        try:
+            return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
+                raise
+        time.sleep(_POLL_SECONDS)
 
 
 class EtcdMember:
@@ -65,8 +73,7 @@ class EtcdMember:
     def __init__(self, config: Config, name: str) -> None:
         self.config, self.spec = config, config.servers[name]
         self.directory, self._reset_path = config.get_data_directory(name), _get_reset_path(config, name)
-        self._identity = Identity("etcd", name)
-        self._gateway = EtcdGateway(config, self._identity)
+        self._gateway = EtcdGateway(config, Identity("etcd", name))
         self._last_message = ""
 
     def run(self) -> int:
@@ -74,7 +81,7 @@ class EtcdMember:
         while True:
             self._check_resources()
             flags = self._wait_for_start_flags()
-            with subprocess.Popen(self._build_command(flags), env=self._build_environment()) as process:
+            with subprocess.Popen([*build_command(self.config, self.spec), *flags], env=build_environment()) as process:
                 try:
                     is_superseded = self._monitor(process)
                 finally:
@@ -93,17 +100,12 @@ class EtcdMember:
             self._last_message = message
             log_event(message, server=self.spec.name)
 
-    def _get_listen_addresses(self) -> list[tuple[str, int]]:
-        """Returns the client and the peer address. etcd binds only to IP addresses."""
-        host = str(socket.getaddrinfo(self.spec.listen_host or self.spec.host, None)[0][4][0])
-        return [(host, self.spec.listen_port or self.spec.port), (host, self.spec.peer_port or 0)]
-
     def _check_resources(self) -> None:
         """Rules out the causes of a failed start that a new data directory would not fix."""
         try:
             files.create_directory(self.directory.parent)
-            for host, port in self._get_listen_addresses():
-                socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+            for address in get_listen_addresses(self.spec):
+                _wait_for_free_port(*address)
         except OSError as error:
             raise ConfigError(f"{self.spec.name} cannot start on {self.spec.host}: {error}") from None
         if shutil.disk_usage(self.directory.parent).free < MIN_FREE_BYTES:
@@ -116,18 +118,18 @@ class EtcdMember:
                 self._move_directory_aside()
                 self._reset_path.unlink()
                 self._log("starting a new etcd cluster, as `pullpush reset-etcd` requested")
-                return _get_bootstrap_flags({self.spec.name: _get_peer_url(self.spec)}, "new", secrets.token_hex(8))
+                return get_bootstrap_flags({self.spec.name: get_peer_url(self.spec)}, "new", secrets.token_hex(8))
             try:
                 with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
                     self.config = Config.load(self.config.path)
                 if peer := self._wait_for_election() if self._has_data() else self._find_quorum_peer():
-                    return _get_bootstrap_flags(self._add_as_learner(peer), "existing")
+                    return get_bootstrap_flags(self._add_as_learner(peer), "existing")
                 if self._has_data():
                     return []  # While the others have no quorum, this disk may be the only way to get one.
                 asyncio.run(self._check_run_is_new())
                 self._move_directory_aside()
                 members = self.config.get_servers("etcd")
-                return _get_bootstrap_flags({member.name: _get_peer_url(member) for member in members}, "new")
+                return get_bootstrap_flags({member.name: get_peer_url(member) for member in members}, "new")
             except PullPushError as error:
                 self._log(f"waiting to start etcd: {error}")
             time.sleep(delay_seconds)
@@ -166,7 +168,7 @@ class EtcdMember:
 
     def _add_as_learner(self, peer: ServerSpec) -> dict[str, str]:
         """Replaces this member's old id and data with a learner's. Returns the peer URL of every member by name."""
-        url, members = _get_peer_url(self.spec), self._gateway.call(peer, "cluster/member/list", {})["members"]
+        url, members = get_peer_url(self.spec), self._gateway.call(peer, "cluster/member/list", {})["members"]
         own = [member for member in members if member.get("name") == self.spec.name or url in member["peerURLs"]]
         if any(member.get("isLearner") for member in members if member not in own):
             raise UnavailableError("another member is still a learner, and etcd allows only one")
@@ -188,7 +190,7 @@ class EtcdMember:
                 with contextlib.suppress(UnavailableError):  # etcd refuses to promote a learner that is behind
                     members = self._gateway.call(peer, "cluster/member/list", {})["members"]
                     # Tested first, because etcd answers no client until it has had a quorum.
-                    if not any(_get_peer_url(self.spec) in member["peerURLs"] for member in members):
+                    if not any(get_peer_url(self.spec) in member["peerURLs"] for member in members):
                         return True
                     own_id = self._gateway.call(self.spec, "maintenance/status", {})["header"]["member_id"]
                     if not (own := [member for member in members if member["ID"] == own_id]):
@@ -208,48 +210,6 @@ class EtcdMember:
             self.directory.rename(target)
             files.sync_directory(target.parent)
             self._log(f"moved {self.directory} to {target}")
-
-    def _build_command(self, flags: Sequence[str]) -> list[str]:
-        client_url, peer_url = (_format_url(*address) for address in self._get_listen_addresses())
-        certificate = get_credentials_path(self.config, self._identity.file_name)
-        authority = get_credentials_path(self.config, f"{ETCD_AUTHORITY}.pem")
-        tls = (
-            "client-cert-auth",
-            f"cert-file={certificate}",
-            f"key-file={certificate}",
-            f"trusted-ca-file={authority}",
-        )
-        return [
-            find_etcd(),
-            f"--name={self.spec.name}",
-            f"--data-dir={self.directory}",
-            f"--listen-client-urls={client_url}",
-            f"--listen-peer-urls={peer_url}",
-            f"--advertise-client-urls={_format_url(self.spec.host, self.spec.port)}",
-            f"--initial-advertise-peer-urls={_get_peer_url(self.spec)}",
-            *(f"--{prefix}{flag}" for prefix in ("", "peer-") for flag in tls),
-            *_TIMING_FLAGS,
-            "--auto-compaction-mode=revision",
-            "--auto-compaction-retention=1000",
-            "--snapshot-count=5000",  # The log since the last snapshot stays in memory, by default 100,000 entries.
-            # The check refuses a learner while any other member is down, though a learner never counts for a quorum.
-            "--strict-reconfig-check=false",
-            "--logger=zap",
-            "--log-level=error",
-            *flags,
-        ]
-
-    @staticmethod
-    def _build_environment() -> dict[str, str]:
-        inherited = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
-        inherited.setdefault("GOGC", "25")  # The default lets the heap reach twice its live size.
-        # Peers are authenticated by their certificates; behind NAT or on a second interface their addresses differ.
-        return inherited | {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true", "NO_PROXY": "*"}
-
-
-def _get_bootstrap_flags(peer_urls: Mapping[str, str], state: str, token: str = "pullpush") -> list[str]:
-    members = ",".join(f"{name}={url}" for name, url in peer_urls.items())
-    return [f"--initial-cluster={members}", f"--initial-cluster-state={state}", f"--initial-cluster-token={token}"]
 
 
 if __name__ == "__main__":
