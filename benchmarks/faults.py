@@ -20,6 +20,7 @@ import typer
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import SITES, FaultCluster, StallError
+from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from tests.faults.history import Answered, Crashed, Fault
 from tests.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
 from tests.faults.network import NAMESPACE_COMMAND, Network
@@ -65,7 +66,11 @@ def run_seed(directory, seed, pattern, parameter_count):
                     inject_fault(cluster, generator, group[0], extra_seconds)
                 else:
                     inject_overlapping_faults(cluster, generator, group)
+            group = ["end"]
             cluster.wait_for_repairs()
+            cluster.wait_for_readers()
+            revoke_worker_before_fault(cluster, generator)
+            finish_run_under_power_loss(cluster, generator)
         except StallError as error:
             cluster.recorder.record(Crashed(error=f"{group}: {error}"))
         evidence = cluster.collect_evidence()

@@ -1,5 +1,6 @@
 """Records and checks a history on any cluster: `python -m tests.faults --help`."""
 
+import contextlib
 import statistics
 import sys
 import time
@@ -16,6 +17,7 @@ from tests.faults import marks, workload
 from tests.faults.checker import Evidence, find_violations
 from tests.faults.disk import DiskSummary, summarize_disk
 from tests.faults.history import Answered, Fault, HistoryReader, Recorder
+from tests.faults.hostile import HostileWorker
 from tests.faults.round_times import format_distributions, get_added_seconds, get_round_intervals
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -32,10 +34,18 @@ def prepare_run(cluster_file: Path, parameter_count: int = 0, rounds: int = 100_
 
 @app.command("worker")
 def run_worker(
-    cluster_file: Path, history_directory: Path, index: int, train_seconds: float = 1.0, uniform: bool = False
+    cluster_file: Path, history_directory: Path, index: int, train_seconds: float = 1.0, update_factor: float = 1.0
 ):
     """Runs one recorded worker."""
-    workload.run_worker(Config.load(cluster_file), history_directory, index, train_seconds, uniform)
+    workload.run_worker(Config.load(cluster_file), history_directory, index, train_seconds, False, update_factor)
+
+
+@app.command("hostile")
+def run_hostile_worker(cluster_file: Path, index: int, behavior: str, duration_seconds: float):
+    """Takes a stopped worker's identity, and prints the servers' replies. `behavior` is a key of hostile.BEHAVIORS."""
+    with contextlib.closing(HostileWorker(Config.load(cluster_file), index, behavior)) as worker:
+        time.sleep(duration_seconds)
+    print(f"{behavior}: {sorted(worker.replies)}")
 
 
 @app.command("workers")

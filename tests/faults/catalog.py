@@ -30,6 +30,7 @@ class FaultKind:
 
 KINDS: dict[str, FaultKind] = {}
 HOSTILE_PREFIX = "hostile workers: "
+SCALED_UPDATE_FACTOR = -1000.0
 
 
 def _register(name, inject, *arguments, **properties):
@@ -122,13 +123,13 @@ def _flap_site(cluster, generator):
     site, *others = generator.sample(SITES, len(SITES))
     timing, is_healed = random.Random(generator.random()), threading.Event()
 
-    def flap():
+    def toggle_partition():
         while not is_healed.is_set():
             with cluster.network.drop_packets([site], others):
                 is_healed.wait(timing.uniform(0.1, 2.5))
             is_healed.wait(timing.uniform(0.1, 1.0))
 
-    thread = threading.Thread(target=flap, daemon=True)
+    thread = threading.Thread(target=toggle_partition, daemon=True)
     thread.start()
     time.sleep(4)
     yield site
@@ -279,6 +280,34 @@ def _replace_by_hostile_workers(behavior, cluster, generator):
     cluster.start(*names)
 
 
+def _scale_updates(is_at_quorum, cluster, generator):
+    """With `is_at_quorum`, exactly Q workers deliver, and the filter leaves Q - 1."""
+    attacker, *others = generator.sample(cluster.get_names("worker"), cluster.config.worker_count)
+    stopped, launch = others[cluster.config.quorum - 1 :] * is_at_quorum, cluster.processes[attacker].launch
+    cluster.kill(attacker, *stopped)
+    launch.update_factor = SCALED_UPDATE_FACTOR
+    cluster.start(attacker)
+    yield attacker
+    cluster.kill(attacker)
+    launch.update_factor = 1.0
+    cluster.start(attacker, *stopped)
+
+
+def _resume_deposed_leader(cluster, generator):
+    """A restarted worker reaches only a leader that has missed three rounds and cannot learn of its successor."""
+    leader, worker = cluster.get_leader(), generator.choice(cluster.get_names("worker"))
+    cluster.pause(leader)
+    cluster.wait_for_rounds(3)
+    cluster.wait_for_contribution(worker)
+    paused = set(cluster.get_names("coordinator", "etcd")) - {leader}
+    cluster.kill(worker)
+    cluster.pause(*paused)
+    cluster.start(leader, worker)
+    time.sleep(2)
+    yield leader
+    cluster.start(*paused)
+
+
 for _role in ("leader", "coordinator", "aggregator", "replica", "etcd", "etcd leader", "worker"):
     for _action in ("kill", "pause", "restart"):
         _register(f"{_action} {_role}", _break_process, _action, _role, can_overlap="leader" not in _role)
@@ -301,6 +330,9 @@ for _shape in ("one site", "one link", "one-way", "two against two"):
 _register("partition flapping", _flap_site, needs_network=True)
 _register("packet loss", _degrade_link, "lose_packets", needs_network=True)
 _register("packet delay", _degrade_link, "delay_packets", needs_network=True)
+_register("resume deposed leader", _resume_deposed_leader, blocks="other", can_overlap=False)
+_register("scaled updates", _scale_updates, False, can_overlap=False)
+_register("scaled updates at the quorum", _scale_updates, True, blocks="quorum", can_overlap=False)
 _register("clock jump", _shift_clocks)
 _register("full disk replica", _fill_disks, 1)
 _register("full disk on two replicas", _fill_disks, 2, blocks="storage")

@@ -4,13 +4,16 @@ import bisect
 import itertools
 import math
 import re
+import statistics
 from collections import Counter, defaultdict
 
 from tests.faults import marks
-from tests.faults.history import Answered, Crashed, Fault, Observed, Sent, StatusRead
+from tests.faults.history import Answered, Crashed, Fault, Finished, Observed, Revoked, Sent, StatusRead
 
 STATUS_DELAY_SECONDS = 5.0
 """How long after an outage begins `status` must name its cause."""
+WEIGHT_TOLERANCE = 0.03
+"""Relative. The site sums and the aggregate each round a value by up to 0.9%, and a record rounds a trust by 0.5%."""
 _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica"}
 
 
@@ -92,14 +95,19 @@ def check_order(evidence):
     times = [event.time for event in observations]
     newest = [-1, *itertools.accumulate((event.round for event in observations), max)]
     for event in observations:
-        if event.source == "head":
+        if event.source in ("head", "new client"):
             known = newest[bisect.bisect_left(times, event.requested_at - evidence.clock_error_seconds)]
             if event.round < known:
                 yield f"{event.actor} read head {event.round} at {event.time:.3f}, after round {known} had been seen"
+    for event in evidence.events[Finished]:
+        if event.round != evidence.head_round:
+            yield f"{event.actor} finished at round {event.round}, but round {evidence.head_round} was committed"
 
 
 def check_quorum(evidence):
     """P3: each aggregate holds at least Q updates that were sent from its parent, and no trace of any other."""
+    if evidence.config.algorithm.is_coordinate_wise:  # A median removes the marks; check_average still applies.
+        return
     sent = {(event.worker, event.mark): event for event in evidence.events[Sent]}
     for number, stored in evidence.stored.items():
         if number == 0:
@@ -124,6 +132,51 @@ def check_quorum(evidence):
                 yield f"round {event.round} contains an update of worker {event.worker} refused as {event.reason}"
             if event.is_included and not is_mixed_in and not has_no_weight:
                 yield f"round {event.round} lacks the update of worker {event.worker} that was reported as included"
+
+
+def check_average(evidence):
+    """P3: every value of an aggregate is its contributors' average, with the weights that its record states."""
+    sent_marks = defaultdict(set)
+    for event in evidence.events[Sent]:
+        sent_marks[event.round, event.worker].add(event.mark)
+    for number, stored in evidence.stored.items():
+        if (average := stored.average) is None:
+            continue
+        if not _is_within_tolerance(average.shared_range, 1.0):
+            yield f"round {number} holds {average.shared_range} times the values that all workers sent"
+        for worker, weight_range in average.weight_ranges.items():
+            expected = stored.trusts.get(worker, 0) / sum(stored.trusts.values())
+            if not _is_within_tolerance(weight_range, expected):
+                yield f"round {number} gives worker {worker} weights in {weight_range}, but records {expected:.4f}"
+        # A worker that restarted may have sent several marks, so each has a lowest and a highest.
+        candidates = [stored.marks.get(worker) or sent_marks[number, worker] for worker in stored.contributors]
+        low, high = (statistics.median_low([bound(each or [0]) for each in candidates] or [0]) for bound in (min, max))
+        if not low <= average.buffer_mark <= high:
+            yield f"round {number} has {average.buffer_mark} in a buffer whose median over the contributors is {low}"
+
+
+def _is_within_tolerance(value_range, expected):
+    return all(math.isclose(value, expected, rel_tol=WEIGHT_TOLERANCE) for value in value_range)
+
+
+def check_refused_work(evidence):
+    """P3: a worker that a round did not include drops its offset, and does not advance its drift correction."""
+    for event in evidence.events[Sent]:
+        if event.start_hash not in (None, event.parent_hash):
+            yield f"worker {event.worker} kept an offset in round {event.round}, though the previous round left it out"
+    for event in evidence.events[Answered]:
+        if event.has_advanced_correction and not event.is_included:
+            yield f"worker {event.worker} advanced its drift correction on its refused work of round {event.round}"
+
+
+def check_revocation(evidence):
+    """No round contains an update that a worker sent after its revocation."""
+    revoked_at = {event.worker: event.time + evidence.clock_error_seconds for event in evidence.events[Revoked]}
+    for event in evidence.events[Sent]:
+        stored = evidence.stored.get(event.round)
+        is_mixed_in = stored and event.mark in stored.marks.get(event.worker, [])
+        if is_mixed_in and event.time > revoked_at.get(event.worker, math.inf):
+            yield f"round {event.round} contains an update that worker {event.worker} sent after its revocation"
 
 
 def _find_update_problem(evidence, stored, sent, found):
@@ -178,7 +231,17 @@ def check_coverage(evidence):
         yield f"{reader_count} readers read the head; at least 2 are needed"
 
 
-CHECKS = (check_durability, check_order, check_quorum, check_pause, check_liveness, check_coverage)
+CHECKS = (
+    check_durability,
+    check_order,
+    check_quorum,
+    check_average,
+    check_refused_work,
+    check_revocation,
+    check_pause,
+    check_liveness,
+    check_coverage,
+)
 
 
 def find_violations(evidence):

@@ -1,5 +1,6 @@
 """A recorded cluster on real etcd, in four sites, whose processes and disks a test can break."""
 
+import itertools
 import shutil
 import signal
 import time
@@ -7,6 +8,7 @@ import time
 import psutil
 
 from pullpush import Client, save_model
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.etcd_member import request_reset
 from pullpush.cli.launch.topology import create_server_process, plan_servers
@@ -46,14 +48,17 @@ class FaultCluster:
         defects=(),
         train_seconds=0.2,
         is_uniform=False,
+        use_etcd=True,
+        rule="spectral",
         **run_settings,
     ):
         self._ports, self.network = PortReservations(), network
         hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
-        servers = plan_servers({site: [hosts[site]] for site in SITES}, True, lambda _: self._ports.allocate_port())
+        servers = plan_servers({site: [hosts[site]] for site in SITES}, use_etcd, lambda _: self._ports.allocate_port())
         unused = {f"aggregator-{index}" for index in range(aggregator_count, len(SITES))}
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
+            algorithm=AlgorithmSettings(rule=rule),
             servers=tuple(server for server in servers if server.name not in unused),
             workers=tuple(WorkerGroup(host=hosts[site], site=site, count=workers_per_site) for site in SITES),
         )
@@ -78,6 +83,7 @@ class FaultCluster:
                 self.processes[name] = ForkedProcess(launch)
         self.recorder = Recorder(config.resolve_path("history"), "injector-0")
         self.events, self.head_round, self.status = [], -1, None
+        self.revoked = set()
         self.damaged_files = {}
         """The original content of each file that a replica has yet to repair."""
         self._history, self._started = HistoryReader(config.resolve_path("history")), set()
@@ -91,9 +97,10 @@ class FaultCluster:
         self._ports.close()
 
     def get_names(self, *roles, site=None):
-        """Returns the processes with one of `roles`, by default all servers and workers."""
+        """Returns the processes with one of `roles`, by default all servers and workers, but no revoked worker."""
         roles = roles or ("etcd", "replica", "aggregator", "coordinator", "worker")
-        return [name for name, each in self.sites.items() if name.startswith(roles) and site in (None, each)]
+        names = [name for name, each in self.sites.items() if name.startswith(roles) and site in (None, each)]
+        return [name for name in names if name not in self.revoked]
 
     def start(self, *names):
         """Starts the processes that are not running, and resumes those that are paused."""
@@ -213,6 +220,18 @@ class FaultCluster:
 
     def wait_for_contribution(self, name):
         self.wait_for_event(Answered, lambda event: event.actor == name and event.is_included, f"{name} contributes")
+
+    def wait_for_readers(self):
+        """Returns once every reader has had the head by each kind of read, and has reread a model."""
+        self.poll()
+        first_index, head_round = len(self.events), self.head_round
+
+        def has_every_read():
+            events = [each for each in self.events[first_index:] if type(each) is Observed]
+            reads = {(each.actor, each.source) for each in events if each.round >= head_round or each.source == "model"}
+            return reads >= set(itertools.product(self.get_names("reader"), ("head", "new client", "stream", "model")))
+
+        self.wait_until(has_every_read, "every reader completes each kind of read")
 
     def wait_for_run_end(self):
         processes = [self.processes[name] for name in self.get_names("worker", "reader")]

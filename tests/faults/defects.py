@@ -13,6 +13,7 @@ from pullpush.server import attempt
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.chain import Chain
 from pullpush.server.etcd_log import EtcdLog
+from pullpush.server.reduction import Reduction
 from pullpush.worker.array_worker import ArrayWorker
 
 
@@ -24,7 +25,7 @@ def skip_fencing(name):
     """A deposed leader goes on, and the log and the replicas take whichever record arrives last."""
     advance, post = Chain.advance, EtcdLog._post
 
-    async def accept(*arguments):
+    async def confirm_lease(*arguments):
         return True
 
     async def post_without_fence(self, path, body):
@@ -36,7 +37,7 @@ def skip_fencing(name):
             return self.store.write_record(target)
         await advance(self, target)
 
-    EtcdLog.renew_leadership, EtcdLog._post = accept, post_without_fence
+    EtcdLog.renew_leadership, EtcdLog._post = confirm_lease, post_without_fence
     Chain.advance = overwrite_record
 
 
@@ -72,6 +73,22 @@ def diverge_in_one_slice(name):
         return finish_round(self, *arguments)
 
     ArrayWorker.finish_round = finish_with_nan
+
+
+def repeat_site_sum(name):
+    """An owner counts one site's sum twice. Every mark is still present."""
+    combine = Reduction.combine_segment
+
+    def combine_with_repetition(self, number, site_segments):
+        return combine(self, number, site_segments if self.is_buffer else [*site_segments, site_segments[0]])
+
+    Reduction.combine_segment = combine_with_repetition
+
+
+def keep_refused_work(name):
+    """A worker advances its offset and its drift correction whether or not the round included it."""
+    catch_up = ArrayWorker._catch_up
+    ArrayWorker._catch_up = lambda self, head, is_included=False: catch_up(self, head, True)
 
 
 def lower_quorum(name):

@@ -3,12 +3,16 @@
 import itertools
 import json
 import math
+from pathlib import Path
 
 import blake3
 import numpy as np
 from msgspec import Struct
 
 from tests.faults import marks
+from tests.faults.marks import Average
+
+_BLOCK_BYTES = 4 * marks.BLOCK_SIZE
 
 
 class StoredRound(Struct, kw_only=True):
@@ -23,6 +27,8 @@ class StoredRound(Struct, kw_only=True):
     contributors: list[int]
     marks: dict[int, list[int]] = {}
     traces: list[tuple[int, int]] = []
+    average: Average | None = None
+    """None for a model that really trains, whose updates the rule may clip."""
     replayed_hash: str | None = None
     """None if an earlier round on this disk is missing or damaged."""
     probe: list[float] | None = None
@@ -50,22 +56,45 @@ def count_copies(config, commit):
     return sum(all((directory / name).exists() for name in names) for directory in directories)
 
 
+def _get_padded_size(spec, alignment):
+    return math.ceil(math.prod(spec["shape"]) * np.dtype(spec["dtype"]).itemsize / alignment) * alignment
+
+
+def _get_views(data, specs, alignment):
+    """Returns the tensors that `data` holds consecutively, each padded to a multiple of `alignment` bytes."""
+    offsets = itertools.accumulate((_get_padded_size(spec, alignment) for spec in specs), initial=0)
+    return {
+        spec["name"]: np.ndarray(spec["shape"], spec["dtype"], data, offset)
+        for spec, offset in zip(specs, offsets, strict=False)
+    }
+
+
 class _Replay:
-    """The state of a marked model with 8-bit aggregates."""
+    """The state of a marked model with 8-bit aggregates, float32 parameters, and no tied or frozen tensors."""
 
     def __init__(self, manifest):
         assert manifest["download_bits"] == 8
-        self.shapes = {each["name"]: each["shape"] for each in manifest["tensors"] if each["name"] != "round_count"}
-        block_count, slice_count = sum(shape[0] for shape in self.shapes.values()), manifest["slice_count"]
+        self.parameter_specs = [each for each in manifest["tensors"] if each.get("kind") != "buffer"]
+        buffer_specs = (each for each in manifest["tensors"] if each.get("kind") == "buffer")
+        self.buffer_specs = sorted(buffer_specs, key=lambda each: each["dtype"])
+        block_count = sum(_get_padded_size(each, _BLOCK_BYTES) for each in self.parameter_specs) // _BLOCK_BYTES
+        slice_count = manifest["slice_count"]
         bounds = [block_count * index // slice_count for index in range(slice_count + 1)]
         self.slices = [slice(*pair) for pair in itertools.pairwise(bounds)]
         self.parameters, self.velocity, self.update = np.zeros((3, block_count, marks.BLOCK_SIZE), np.float32)
-        self.buffers = bytes(8)
+        self.buffers = bytes(sum(_get_padded_size(each, 8) for each in self.buffer_specs))
+
+    def load_initial_snapshot(self, prefix):
+        """A damaged part stays zero, which is its value in the fault suite's model."""
+        *parts, buffers = (read_checked(Path(f"{prefix}{index}")) for index in range(len(self.slices) + 1))
+        for rows, part in zip(self.slices, parts, strict=True):
+            if part:
+                self.parameters[rows].flat = np.frombuffer(part, "<f4")
+        self.buffers = buffers or self.buffers
 
     def split_tensors(self, blocks):
-        ends = np.cumsum([shape[0] for shape in self.shapes.values()])
-        tensors = dict(zip(self.shapes, np.split(blocks, ends[:-1]), strict=True))
-        return tensors | {"round_count": np.frombuffer(self.buffers, "<i8")}
+        parameters = _get_views(blocks, self.parameter_specs, _BLOCK_BYTES)
+        return parameters | _get_views(self.buffers, self.buffer_specs, 8)
 
     def decode_aggregate(self, data, expected_hashes):
         """Sets `update` and `buffers`. Returns whether `data` matches the record's hashes."""
@@ -94,7 +123,7 @@ class _Replay:
 
 
 def summarize_disk(directory, worker_count):
-    """Verifies every file of a stopped replica, replays its rounds from zeros, and decodes their marks."""
+    """Verifies every file of a stopped replica, replays its rounds from round 0, and decodes their marks."""
     summary = DiskSummary(directory.name, [], [], [])
     replay, replayed_round = None, -1
     for path in sorted(directory.glob("rounds/*.record")):
@@ -120,7 +149,12 @@ def summarize_disk(directory, worker_count):
             if not (aggregate.exists() and replay.decode_aggregate(aggregate.read_bytes(), commit["aggregate_hashes"])):
                 summary.damaged_files.append(aggregate.name)
                 continue
-            stored.marks, stored.traces = marks.decode_marks(replay.split_tensors(replay.update), worker_count, number)
+            update = replay.split_tensors(replay.update)
+            stored.marks, stored.traces = marks.decode_marks(update, worker_count, number)
+            if marks.EMBEDDED_NAME not in update:
+                stored.average = marks.measure_average(update, worker_count, number, stored.marks)
+        else:
+            replay.load_initial_snapshot(path.with_name(f"{prefix}.snapshot"))
         if number == replayed_round + 1:
             replayed_round = number
             replay.apply_update(commit)

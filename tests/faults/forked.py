@@ -30,6 +30,7 @@ class Launch:
     defects: tuple
     train_seconds: float
     is_uniform: bool
+    update_factor: float = 1.0
 
 
 class ForkedProcess:
@@ -53,7 +54,7 @@ class ForkedProcess:
     def start(self):
         self.kill()
         _CONTEXT.set_forkserver_preload([__name__, "tests.faults.defects"])
-        self._process = _CONTEXT.Process(target=_run, args=(self.launch, self.control), daemon=True)
+        self._process = _CONTEXT.Process(target=_run_process, args=(self.launch, self.control), daemon=True)
         self._process.start()
 
     def send_signal(self, number):
@@ -71,7 +72,7 @@ def _exit_with_parent():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _run(launch, control):
+def _run_process(launch, control):
     if launch.namespace_path:
         with open(launch.namespace_path) as namespace:
             assert ctypes.CDLL(None).setns(namespace.fileno(), _CLONE_NEWNET) == 0
@@ -86,7 +87,8 @@ def _run(launch, control):
         apply_defect(launch.name)
     history_directory = config.resolve_path("history")
     if role == "worker":
-        workload.run_worker(config, history_directory, int(index), launch.train_seconds, launch.is_uniform)
+        options = launch.train_seconds, launch.is_uniform, launch.update_factor
+        workload.run_worker(config, history_directory, int(index), *options)
     elif role == "reader":
         workload.run_reader(config, history_directory, launch.name, READ_INTERVAL_SECONDS)
     else:

@@ -19,8 +19,9 @@ class Event(Struct, tag=True, kw_only=True, omit_defaults=True):
 class Observed(Event):
     """A worker or a reader was given a committed round."""
 
-    source: Literal["worker", "head", "stream", "model"]
-    """`model` is a read of any round, for which `model_hash` is computed from the returned bytes."""
+    source: Literal["worker", "head", "new client", "stream", "model"]
+    """`new client` is a read of the head without a high-water mark. `model` is a read of any round, for which
+    `model_hash` is computed from the returned bytes."""
     round: int
     model_hash: str
     attempt: str = ""
@@ -41,6 +42,8 @@ class Sent(Event):
     steps: int
     start_probe: list[float]
     """Some values of the model from which the worker started."""
+    start_hash: str | None = None
+    """The hash of that model, if the previous round did not include the worker and it thus has no offset."""
 
 
 class Answered(Event):
@@ -51,6 +54,20 @@ class Answered(Event):
     mark: int
     is_included: bool
     reason: str | None = None
+    has_advanced_correction: bool = False
+    """Whether the drift correction changed, other than by a reset."""
+
+
+class Finished(Event):
+    """A worker's loop or a stream of commits ended without an error."""
+
+    round: int
+
+
+class Revoked(Event):
+    """`Client.revoke` returned."""
+
+    worker: int
 
 
 class StatusRead(Event, kw_only=True):
@@ -79,7 +96,7 @@ class Fault(Event):
     """The replica directories from which it removed files."""
 
 
-_DECODER = msgspec.json.Decoder(Observed | Sent | Answered | StatusRead | Crashed | Fault)
+_DECODER = msgspec.json.Decoder(Observed | Sent | Answered | Finished | Revoked | StatusRead | Crashed | Fault)
 
 
 class Recorder:

@@ -1,4 +1,4 @@
-"""A worker with a valid certificate that stays connected and misbehaves in every round."""
+"""A worker with a valid certificate that stays connected and run_behaviors in every round."""
 
 import asyncio
 import contextlib
@@ -68,28 +68,28 @@ class HostileWorker:
         self.replies = set()
         self._config, self._index = config, index
         self._thread = LoopThread()
-        self._future = self._thread.submit(self._repeat(getattr(self, BEHAVIORS[behavior][0])))
+        self._future = self._thread.submit(self._repeat_behavior(getattr(self, BEHAVIORS[behavior][0])))
 
     def close(self):
         if self._future.done():
             self._future.result()
         self._thread.close(self._connection.transport.close)
 
-    async def _repeat(self, misbehave):
+    async def _repeat_behavior(self, run_behavior):
         self._connection = Connection(self._config, self._index)
         self._slicing = Slicing((await self._connection.join()).manifest)
         while True:
             self._announcement = await self._connection.wait_for_head(0)
             if self._announcement.placement.sites:
                 with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-                    self.replies.update(await misbehave())
+                    self.replies.update(await run_behavior())
             await asyncio.sleep(0.05)
 
     async def _wait_for_commit(self):
         await self._connection.wait_for_head(self._announcement.head.round + 1)
         return ["sent"]
 
-    def _open(self, index, path, *arguments):
+    def _open_request(self, index, path, *arguments):
         target = self._announcement.placement.get_upload_target(self._config.worker_sites[self._index], index)
         return open_request(self._config, self._index, target, path, *arguments)
 
@@ -98,7 +98,7 @@ class HostileWorker:
         fields = {"run_id": self._slicing.manifest.run_id, "round": head.round + 1, "parent_hash": head.model_hash}
         fields |= {"nonce": "a", "steps": self._config.run.local_steps, "train_seconds": 1e7, "projected_seconds": 1e7}
         header = msgspec.json.encode(ContributionHeader(**fields | changes))
-        return self._open(index, f"/contribute/{index}", content_length, header)
+        return self._open_request(index, f"/contribute/{index}", content_length, header)
 
     def _create_payload(self, index, value=1.0):
         if index == self._slicing.buffer_index:
@@ -162,7 +162,7 @@ class HostileWorker:
         return replies
 
     async def call_server_path(self):
-        async with self._open(0, "/reduce") as (reader, _):
+        async with self._open_request(0, "/reduce") as (reader, _):
             return [await read_reply(reader)]
 
     async def report_divergence(self):
@@ -174,7 +174,7 @@ class HostileWorker:
         """Each request waits for an attempt that will never exist."""
         path = get_blob_path("candidate", 10**6, "a", 0)
         async with contextlib.AsyncExitStack() as stack:
-            streams = await asyncio.gather(*(stack.enter_async_context(self._open(0, path)) for _ in range(70)))
+            streams = await asyncio.gather(*(stack.enter_async_context(self._open_request(0, path)) for _ in range(70)))
             return await asyncio.gather(*(read_reply(reader) for reader, _ in streams))
 
     async def leave_downloads_unread(self):
@@ -182,5 +182,5 @@ class HostileWorker:
         async with contextlib.AsyncExitStack() as stack:
             for index in itertools.islice(itertools.cycle(self._slicing.indices), 16):
                 path = get_blob_path("snapshot", commit.round, commit.attempt, index)
-                await stack.enter_async_context(self._open(0, path))
+                await stack.enter_async_context(self._open_request(0, path))
             return await self._wait_for_commit()

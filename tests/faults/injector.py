@@ -12,7 +12,7 @@ _OUTAGES = ("quorum", "storage")
 
 
 @contextlib.contextmanager
-def _record_fault(cluster, generator, name, *, is_overlapping):
+def _hold_fault(cluster, generator, name, *, is_overlapping):
     kind, started_at = KINDS[name], time.time()
     fault = Fault(
         kind=OVERLAP_PREFIX * is_overlapping + name,
@@ -33,7 +33,7 @@ def _record_fault(cluster, generator, name, *, is_overlapping):
 def inject_fault(cluster, generator, name, extra_seconds=0.0):
     """Holds one fault until three rounds commit despite it or the run pauses, and `extra_seconds` more. Heals it."""
     blocks = KINDS[name].blocks
-    with _record_fault(cluster, generator, name, is_overlapping=False):
+    with _hold_fault(cluster, generator, name, is_overlapping=False):
         if blocks is None:
             cluster.wait_for_rounds(3)
         elif blocks in _OUTAGES:
@@ -53,7 +53,7 @@ def inject_overlapping_faults(cluster, generator, names):
     stacks = []
     for name in names:
         stacks.append(contextlib.ExitStack())
-        stacks[-1].enter_context(_record_fault(cluster, generator, name, is_overlapping=True))
+        stacks[-1].enter_context(_hold_fault(cluster, generator, name, is_overlapping=True))
         time.sleep(generator.uniform(0, 1))
     for stack in generator.sample(stacks, len(stacks)):
         time.sleep(generator.uniform(0, 2))

@@ -10,6 +10,8 @@ import signal
 import stat
 import time
 
+from aiohttp.web import StreamResponse
+
 from pullpush.protocol.store import Store
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.chain import Chain
@@ -30,6 +32,7 @@ POINTS = {
     "aggregator": {
         "received": ("after", Uploads, "receive"),
         "sealed": ("before", Aggregator, "_handle_reduce"),
+        "streaming": ("after", StreamResponse, "write"),
         "reduced": ("after", Aggregator, "_handle_reduce"),
     },
     "replica": {
@@ -45,7 +48,7 @@ POINTS = {
         "downloading": ("before", Connection, "download"),
     },
 }
-"""The points that every round passes, by role."""
+"""The points that every round passes, by role. At `streaming`, a reply has sent its first chunk."""
 
 # Two unused permission bits tell what a power loss would keep. They follow the inode through renames and copies.
 _CONTENT_SYNCED, _NAME_SYNCED = stat.S_IXUSR, stat.S_IXGRP
@@ -81,19 +84,20 @@ def _add_point(control, name, position, owner, attribute):
             control.point = b""
             signal.raise_signal(signal.SIGSTOP)
 
-    def call(*arguments, **options):
+    def call_original(*arguments, **options):
         stop_if_armed("before")
         result = original(*arguments, **options)
         stop_if_armed("after")
         return result
 
-    async def call_async(*arguments, **options):
+    async def call_original_async(*arguments, **options):
         stop_if_armed("before")
         result = await original(*arguments, **options)
         stop_if_armed("after")
         return result
 
-    setattr(owner, attribute, functools.wraps(original)(call_async if inspect.iscoroutinefunction(original) else call))
+    wrapper = call_original_async if inspect.iscoroutinefunction(original) else call_original
+    setattr(owner, attribute, functools.wraps(original)(wrapper))
 
 
 def _track_synced_files(control):

@@ -4,14 +4,19 @@ The model is 16 equal tensors, so that every slice has a copy of the marks. Each
 block per phase and worker. In round r, worker w writes a 32-bit mark into the signs of block (r % 4, w), and zeros
 into all other mark blocks. The magnitudes vary, so that quantization leaves a residual: if that of a refused update
 were kept, it would appear in the same block one round later. The rest of each tensor gets the same update from
-every worker.
+every worker, with a random sign per block, so that a misplaced segment shows. One buffer holds the mark too.
+
+A model that really trains carries one such tensor beside its own, scaled down so far that it cannot affect the weights.
 """
 
 import blake3
 import numpy as np
+from msgspec import Struct
 
 BLOCK_SIZE = 256
 TENSOR_NAMES = [f"layer{index:02}" for index in range(16)]
+EMBEDDED_NAME = "marks"
+BUFFER_NAMES = ["round_count", "worker_mark"]
 PHASE_COUNT = 4
 AMPLITUDE = 2.0**-6
 ABSENT, GARBLED = 0, -1
@@ -19,37 +24,64 @@ MIN_VISIBLE_WEIGHT = 1e-3
 """The smallest detectable part of an equal share of the average."""
 
 _MAGNITUDES = (AMPLITUDE * np.random.default_rng(0).uniform(0.5, 1, BLOCK_SIZE)).astype(np.float32)
+# Exact at 4 bits. One value alone sets the scale: with ties, error feedback doubles rounding errors in every round.
+_SHARED_MAGNITUDES = AMPLITUDE * np.float32([1] + [6 / 7] * (BLOCK_SIZE - 1))
+_SCALES = dict.fromkeys(TENSOR_NAMES, 1.0) | {EMBEDDED_NAME: 2.0**-24}
 
 
-def create_model(worker_count, parameter_count=0):
+class Average(Struct):
+    """What an aggregate shows of its weights. A range is the lowest and the highest over the whole model."""
+
+    shared_range: tuple[float, float]
+    weight_ranges: dict[int, tuple[float, float]]
+    buffer_mark: int
+
+
+def _get_scales(tensors):
+    return {name: scale for name, scale in _SCALES.items() if name in tensors}
+
+
+def create_model(worker_count, parameter_count=0, names=TENSOR_NAMES):
     """Returns a model with about `parameter_count` parameters, or as many as the marks need."""
-    block_count = max(PHASE_COUNT * worker_count + 1, parameter_count // (len(TENSOR_NAMES) * BLOCK_SIZE))
-    tensors = {name: np.zeros((block_count, BLOCK_SIZE), np.float32) for name in TENSOR_NAMES}
-    return tensors | {"round_count": np.zeros(1, np.int64)}
+    block_count = max(PHASE_COUNT * worker_count + 1, parameter_count // (len(names) * BLOCK_SIZE))
+    tensors = {name: np.zeros((block_count, BLOCK_SIZE), np.float32) for name in names}
+    return tensors | {name: np.zeros(1, np.int64) for name in BUFFER_NAMES}
 
 
-def add_update(tensors, worker_count, worker, round_number, mark):
-    """Adds one worker's update to `tensors` in place."""
+def _iterate_shared_updates(tensors, worker_count, round_number):
+    """Yields each tensor's blocks after the marks, and the update that every worker adds to them."""
+    generator = np.random.default_rng(round_number)
+    for name, scale in _get_scales(tensors).items():
+        blocks = tensors[name][PHASE_COUNT * worker_count :]
+        block_signs, value_signs = (generator.choice(np.float32([-1, 1]), size) for size in blocks.shape)
+        yield blocks, np.outer(block_signs, scale * _SHARED_MAGNITUDES * value_signs)
+
+
+def add_update(tensors, worker_count, worker, round_number, mark, factor=1.0):
+    """Adds one worker's update, times `factor`, to `tensors` in place."""
     signs = np.tile((mark >> np.arange(32) & 1) * 2 - 1, BLOCK_SIZE // 32).astype(np.float32)
-    shared = np.random.default_rng(round_number).choice(np.float32([-AMPLITUDE, AMPLITUDE]), BLOCK_SIZE)
-    for name in TENSOR_NAMES:
-        tensors[name][round_number % PHASE_COUNT * worker_count + worker] += signs * _MAGNITUDES
-        tensors[name][PHASE_COUNT * worker_count :] += shared
+    for name, scale in _get_scales(tensors).items():
+        tensors[name][round_number % PHASE_COUNT * worker_count + worker] += factor * scale * signs * _MAGNITUDES
+    for blocks, update in _iterate_shared_updates(tensors, worker_count, round_number):
+        blocks += factor * update
     tensors["round_count"] += 1
+    tensors["worker_mark"][:] = mark
 
 
 def get_probe(tensors):
     """Returns values that differ between any two rounds by more than a worker's offset changes them."""
-    return [float(tensors["round_count"][0]), *(float(tensors[name][-1, i]) for i, name in enumerate(TENSOR_NAMES))]
+    values = (float(tensors[name][-1, i]) / scale for i, (name, scale) in enumerate(_get_scales(tensors).items()))
+    return [float(tensors["round_count"][0]), *values]
 
 
 def decode_marks(aggregate, worker_count, round_number):
     """Returns the distinct marks found in each worker's blocks, and the (round, worker) of each older nonzero block."""
-    blocks = np.stack([aggregate[name][: PHASE_COUNT * worker_count] for name in TENSOR_NAMES])
-    blocks = blocks.reshape(len(TENSOR_NAMES), PHASE_COUNT, worker_count, BLOCK_SIZE)
+    scales = _get_scales(aggregate)
+    blocks = np.stack([aggregate[name][: PHASE_COUNT * worker_count] / scale for name, scale in scales.items()])
+    blocks = blocks.reshape(len(scales), PHASE_COUNT, worker_count, BLOCK_SIZE)
     is_present = np.abs(blocks).max(axis=-1) > MIN_VISIBLE_WEIGHT * AMPLITUDE / worker_count
     current = blocks[:, round_number % PHASE_COUNT]
-    codes = (current > 0).reshape(len(TENSOR_NAMES), worker_count, -1, 32) @ (1 << np.arange(32))
+    codes = (current > 0).reshape(len(scales), worker_count, -1, 32) @ (1 << np.arange(32))
     # A sum of two different updates has magnitudes out of proportion, even where the signs are those of one.
     ratios = np.abs(current) / _MAGNITUDES
     is_clean = (codes == codes[..., :1]).all(axis=-1) & (ratios.min(axis=-1) > 0.6 * ratios.max(axis=-1))
@@ -61,6 +93,22 @@ def decode_marks(aggregate, worker_count, round_number):
         for worker in np.flatnonzero(is_present[:, earlier % PHASE_COUNT].any(axis=0)).tolist()
     ]
     return marks, traces
+
+
+def measure_average(aggregate, worker_count, round_number, workers):
+    """Returns the weights that an aggregate gives to the shared update and to the marks of `workers`."""
+    bounds = []
+    for blocks, update in _iterate_shared_updates(aggregate, worker_count, round_number):
+        bounds += _get_range(blocks / update)
+    first_block = round_number % PHASE_COUNT * worker_count
+    # Quantization keeps the largest magnitude of a block.
+    peaks = np.stack([np.abs(aggregate[name][first_block:][:worker_count]).max(axis=1) for name in TENSOR_NAMES])
+    weight_ranges = {worker: _get_range(peaks[:, worker] / _MAGNITUDES.max()) for worker in workers}
+    return Average(_get_range(bounds), weight_ranges, int(aggregate["worker_mark"][0]))
+
+
+def _get_range(values):
+    return float(np.min(values)), float(np.max(values))
 
 
 def hash_model(tensors):

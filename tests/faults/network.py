@@ -14,7 +14,7 @@ NAMESPACE_COMMAND = ("unshare", "--user", "--map-root-user", "--net")
 """Prefix for the process that creates a Network."""
 
 
-def _run(command, prefix=()):
+def _run_command(command, prefix=()):
     subprocess.run([*prefix, *command.split()], check=True)
 
 
@@ -27,22 +27,22 @@ class Network:
         self.hosts = {site: f"10.0.{index}.2" for index, site in enumerate(sites)}
         self._holders = {site: ManagedProcess(site, ["unshare", "--net", "sleep", "inf"], None) for site in sites}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        _run("ip link set lo up")
-        _run("ip link add name sink type veth peer name sink-peer")
+        _run_command("ip link set lo up")
+        _run_command("ip link add name sink type veth peer name sink-peer")
         for index, (site, holder) in enumerate(self._holders.items()):
             holder.start()
             while os.readlink(self.get_namespace_path(site)) == os.readlink("/proc/self/ns/net"):
                 time.sleep(0.01)
-            _run(f"ip link add name site-{site} type veth peer name uplink netns {holder.pid}")
-            _run(f"ip address add 10.0.{index}.1/24 dev site-{site}")
-            _run(f"ip link set site-{site} up")
+            _run_command(f"ip link add name site-{site} type veth peer name uplink netns {holder.pid}")
+            _run_command(f"ip address add 10.0.{index}.1/24 dev site-{site}")
+            _run_command(f"ip link set site-{site} up")
             for command in (
                 f"ip address add 10.0.{index}.2/24 dev uplink",
                 "ip link set uplink up",
                 "ip link set lo up",
                 f"ip route add default via 10.0.{index}.1",
             ):
-                _run(command, self.get_command_prefix(site))
+                _run_command(command, self.get_command_prefix(site))
 
     def get_namespace_path(self, site):
         return f"/proc/{self._holders[site].pid}/ns/net"
@@ -67,25 +67,27 @@ class Network:
             yield
         finally:
             for rule in rules:
-                _run(f"ip rule delete {rule}")
+                _run_command(f"ip rule delete {rule}")
 
     @contextlib.contextmanager
     def lose_packets(self, site):
         """Drops one in 16 of the packets to and from a site, chosen by the low bits of the IP identification."""
-        _run(f"tc qdisc add dev site-{site} clsact")
+        _run_command(f"tc qdisc add dev site-{site} clsact")
         try:
             for direction in ("ingress", "egress"):
                 match = "protocol ip u32 match u8 5 0x0f at 5"
-                _run(f"tc filter add dev site-{site} {direction} {match} action mirred egress redirect dev sink")
+                _run_command(
+                    f"tc filter add dev site-{site} {direction} {match} action mirred egress redirect dev sink"
+                )
             yield
         finally:
-            _run(f"tc qdisc delete dev site-{site} clsact")
+            _run_command(f"tc qdisc delete dev site-{site} clsact")
 
     @contextlib.contextmanager
     def delay_packets(self, site):
         """Limits the traffic to a site to 8 Mbit/s behind a queue of up to 300 ms."""
-        _run(f"tc qdisc add dev site-{site} root tbf rate 8mbit burst 16kb latency 300ms")
+        _run_command(f"tc qdisc add dev site-{site} root tbf rate 8mbit burst 16kb latency 300ms")
         try:
             yield
         finally:
-            _run(f"tc qdisc delete dev site-{site} root")
+            _run_command(f"tc qdisc delete dev site-{site} root")

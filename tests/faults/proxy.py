@@ -40,11 +40,13 @@ class Proxy:
         self._thread.close(close_listeners)
 
     async def _listen(self, server_port):
-        self._listeners.append(await asyncio.start_server(functools.partial(self._relay, server_port), LOOPBACK, 0))
+        self._listeners.append(
+            await asyncio.start_server(functools.partial(self._relay_connection, server_port), LOOPBACK, 0)
+        )
         return self._listeners[-1].sockets[0].getsockname()[1]
 
-    async def _relay(self, server_port, client_reader, client_writer):
-        async def forward(reader, writer, timeout):
+    async def _relay_connection(self, server_port, client_reader, client_writer):
+        async def forward_chunks(reader, writer, timeout):
             while chunk := await reader.read(4096):
                 if writer is client_writer:
                     while self.download_budget <= 0:
@@ -62,7 +64,8 @@ class Proxy:
             try:
                 async with asyncio.timeout(None) as timeout:
                     await race(
-                        forward(client_reader, server_writer, timeout), forward(server_reader, client_writer, timeout)
+                        forward_chunks(client_reader, server_writer, timeout),
+                        forward_chunks(server_reader, client_writer, timeout),
                     )
             except TimeoutError:
                 self.cut_count += 1

@@ -5,17 +5,35 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from pullpush.algorithm.settings import AlgorithmSettings
 from tests.faults import marks
 from tests.faults.checker import Evidence, find_violations
 from tests.faults.disk import DiskSummary, StoredRound
-from tests.faults.history import Answered, Crashed, Fault, HistoryReader, Observed, Recorder, Sent, StatusRead
+from tests.faults.history import (
+    Answered,
+    Crashed,
+    Fault,
+    Finished,
+    HistoryReader,
+    Observed,
+    Recorder,
+    Revoked,
+    Sent,
+    StatusRead,
+)
 
-CONFIG = SimpleNamespace(replica_majority=2, quorum=2, min_local_steps=2, run=SimpleNamespace(local_steps=10))
+CONFIG = SimpleNamespace(
+    replica_majority=2, quorum=2, min_local_steps=2, run=SimpleNamespace(local_steps=10), algorithm=AlgorithmSettings()
+)
 
 
-def observe(actor, source, number, time, **fields):
+def create_observation(actor, source, number, time, **fields):
     fields = {"model_hash": f"hash{number}", "parent_hash": f"hash{number - 1}", "requested_at": time - 0.5} | fields
     return Observed(actor=actor, source=source, round=number, time=time, **fields)
+
+
+def create_average(number, shared_range=(1, 1), weight_range=(0.5, 0.5), median_worker=0):
+    return marks.Average(shared_range, {0: (0.5, 0.5), 1: weight_range}, 10 * number + median_worker)
 
 
 class History:
@@ -31,7 +49,7 @@ class History:
                 ("reader-0", "stream"),
                 ("worker-0", "worker"),
             ):
-                self.events.append(observe(actor, source, number, 10 * number, copy_count=2))
+                self.events.append(create_observation(actor, source, number, 10 * number, copy_count=2))
             for worker in range(3 if number else 0):
                 identity = {"worker": worker, "round": number, "mark": 10 * number + worker}
                 self.sent[number, worker] = Sent(
@@ -54,6 +72,7 @@ class History:
             trusts=dict.fromkeys(workers, 1.0),
             contributors=workers,
             marks={worker: [10 * number + worker] for worker in workers},
+            average=create_average(number) if number else None,
             probe=[number],
         )
 
@@ -77,22 +96,28 @@ def create_outage(started_at, ended_at):
 BAD_HISTORIES = {
     "check_durability": {
         "intact on 1 disks": lambda h: [disk.rounds.pop() for disk in h.disks[:2]],
-        "intact on 0 disks": lambda h: h.add(observe("worker-0", "worker", 4, 40)),
+        "intact on 0 disks": lambda h: h.add(create_observation("worker-0", "worker", 4, 40)),
         "replays to other": lambda h: h.change_stored(2, 1, replayed_hash="other"),
         "cannot be replayed": lambda h: h.change_stored(3, replayed_hash=None),
         "differs from the replayed model": lambda h: h.disks[0].wrong_snapshots.append("snapshot0"),
-        "read bytes with hash other": lambda h: h.add(observe("reader-0", "model", 1, 35, model_hash="other")),
-        "while it was on 1 disks": lambda h: h.add(observe("worker-1", "worker", 2, 19, copy_count=1)),
+        "read bytes with hash other": lambda h: h.add(
+            create_observation("reader-0", "model", 1, 35, model_hash="other")
+        ),
+        "while it was on 1 disks": lambda h: h.add(create_observation("worker-1", "worker", 2, 19, copy_count=1)),
     },
     "check_order": {
         "round 3 has 2 models": lambda h: h.change_stored(3, 1, model_hash="other", replayed_hash="other"),
-        "round 2 has 2 models": lambda h: h.add(observe("worker-1", "worker", 2, 21, model_hash="other")),
+        "round 2 has 2 models": lambda h: h.add(create_observation("worker-1", "worker", 2, 21, model_hash="other")),
         "round 1 has 2 models": lambda h: h.change_stored(2, parent_hash="other"),
         "round 2 has 2 attempts": lambda h: h.change_stored(2, 1, attempt="other"),
-        "2 contributor lists": lambda h: h.add(observe("reader-0", "head", 3, 31, contributors=(0, 2))),
-        "got round 1 after round 2": lambda h: h.add(observe("worker-0", "worker", 1, 21)),
-        "gave round 2 after round 0": lambda h: h.add(*(observe("reader-1", "stream", r, 30 + r) for r in (0, 2))),
-        "after round 2 had been seen": lambda h: h.add(observe("reader-2", "head", 1, 21)),
+        "2 contributor lists": lambda h: h.add(create_observation("reader-0", "head", 3, 31, contributors=(0, 2))),
+        "got round 1 after round 2": lambda h: h.add(create_observation("worker-0", "worker", 1, 21)),
+        "gave round 2 after round 0": lambda h: h.add(
+            *(create_observation("reader-1", "stream", r, 30 + r) for r in (0, 2))
+        ),
+        "after round 2 had been seen": lambda h: h.add(create_observation("reader-2", "head", 1, 21)),
+        "read head 0": lambda h: h.add(create_observation("reader-2", "new client", 0, 21)),
+        "finished at round 2": lambda h: h.add(Finished(actor="worker-0", round=2, time=21)),
     },
     "check_quorum": {
         "fewer than Q": lambda h: h.change_stored(2, marks={0: [20]}, contributors=[0]),
@@ -108,6 +133,17 @@ BAD_HISTORIES = {
         "refused as": lambda h: setattr(h.answered[2, 1], "is_included", False),
         "reported as included": lambda h: setattr(h.answered[2, 2], "is_included", True),
     },
+    "check_average": {
+        "(0.75, 1) times": lambda h: h.change_stored(2, average=create_average(2, shared_range=(0.75, 1))),
+        "weights in (0.5, 0.6)": lambda h: h.change_stored(2, average=create_average(2, weight_range=(0.5, 0.6))),
+        "but records 0.2000": lambda h: h.change_stored(2, trusts={0: 1, 1: 0.25}),
+        "has 21 in a buffer": lambda h: h.change_stored(2, average=create_average(2, median_worker=1)),
+    },
+    "check_refused_work": {
+        "kept an offset": lambda h: setattr(h.sent[2, 2], "start_hash", "other"),
+        "advanced its drift": lambda h: setattr(h.answered[2, 2], "has_advanced_correction", True),
+    },
+    "check_revocation": {"after its revocation": lambda h: h.add(Revoked(worker=1, time=24))},
     "check_pause": {
         "round 2 was committed during": lambda h: h.add(create_outage(11, 21)),
         "did not name the cause": lambda h: h.add(
@@ -133,21 +169,22 @@ def test_correct_history_passes():
     history = History()
     history.change_stored(2, traces=[(1, 0)])
     history.disks[2].rounds.clear()
+    history.add(Revoked(worker=1, time=26), Finished(round=3, time=31))
     history.add(create_outage(16, 24), StatusRead(time=23, state="paused", reason="waiting for replica-0"))
     assert history.find_violations() == {}
 
 
 def test_stale_head_within_the_clock_error_passes():
     history = History()
-    history.add(observe("reader-2", "head", 1, 21))
+    history.add(create_observation("reader-2", "head", 1, 21))
     assert history.find_violations(clock_error_seconds=1) == {}
 
 
-def create_aggregate(*updates):
+def create_aggregate(*updates, parameter_count=0):
     """Returns the sum of (weight, worker, round, mark) updates."""
-    total = marks.create_model(4)
+    total = marks.create_model(4, parameter_count)
     for weight, *identity in updates:
-        update = marks.create_model(4)
+        update = marks.create_model(4, parameter_count)
         marks.add_update(update, 4, *identity)
         for name in marks.TENSOR_NAMES:
             total[name] += np.float32(weight) * update[name]
@@ -163,6 +200,15 @@ def test_marks_show_mixed_and_partial_updates():
     aggregate = create_aggregate((0.3, 0, 5, 77), (0.1, 0, 5, 99), (0.3, 1, 5, 55))
     aggregate[marks.TENSOR_NAMES[3]][:] = 0
     assert marks.decode_marks(aggregate, 4, 5)[0] == {0: [marks.GARBLED, marks.ABSENT], 1: [marks.ABSENT, 55]}
+
+
+def test_average_shows_the_weights_and_a_misplaced_block():
+    aggregate = create_aggregate((0.75, 0, 5, 77), (0.25, 1, 5, 99), parameter_count=2**17)
+    average = marks.measure_average(aggregate, 4, 5, [1])
+    assert (average.shared_range, average.weight_ranges) == (pytest.approx((1, 1)), {1: (0.25, 0.25)})
+    blocks = aggregate[marks.TENSOR_NAMES[3]][marks.PHASE_COUNT * 4 :]
+    blocks[:] = np.roll(blocks, 1, axis=0)
+    assert marks.measure_average(aggregate, 4, 5, []).shared_range == pytest.approx((-1, 1))
 
 
 def test_history_ignores_a_torn_last_line(tmp_path):

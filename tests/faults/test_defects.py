@@ -55,6 +55,22 @@ def test_correct_servers_refuse_a_stale_parent(tmp_path):
         assert "check_quorum" not in collect_messages(cluster)
 
 
+def test_repeated_site_sum_violates_average(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.repeat_site_sum]) as cluster:
+        cluster.start_all()
+        messages = collect_messages(cluster)
+    assert "times the values that all workers sent" in messages["check_average"]
+    assert "gives worker 0 weights" in messages["check_average"]
+
+
+def test_advanced_correction_violates_refused_work(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.send_stale_parent, defects.keep_refused_work]) as cluster:
+        cluster.start(*cluster.processes)
+        for _ in range(3):
+            cluster.wait_for_event(Answered, lambda event: event.reason == "wrong-parent", "a stale parent is refused")
+        assert "worker 0 advanced its drift correction" in collect_messages(cluster)["check_refused_work"]
+
+
 def test_lowered_quorum_violates_quorum_and_pause(tmp_path):
     with FaultCluster(tmp_path, defects=[defects.lower_quorum]) as cluster:
         cluster.start_all()

@@ -7,6 +7,7 @@ import pytest
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
+from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from tests.faults.injector import inject_fault, inject_overlapping_faults
 
 PLANS = {
@@ -21,6 +22,8 @@ PLANS = {
     ],
     "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on two replicas"],
     "disk": ["old disk replica", "replace every replica", "empty disk etcd", "flipped byte replica"],
+    "filter": ["scaled updates", "scaled updates at the quorum"],
+    "stream": ["kill aggregator at streaming", "pause aggregator at streaming"],
     "hostile": [name for name in KINDS if name.startswith(HOSTILE_PREFIX)],
 }
 
@@ -33,6 +36,7 @@ def test_promises_hold_under_faults(tmp_path, plan):
         for name in PLANS[plan]:
             inject_fault(cluster, generator, name)
         cluster.wait_for_repairs()
+        cluster.wait_for_readers()
         assert find_violations(cluster.collect_evidence()) == {}
 
 
@@ -41,6 +45,25 @@ def test_promises_hold_under_overlapping_faults(tmp_path):
         cluster.start_all()
         names = ["power loss replica at recorded", "kill every coordinator", "pause etcd", "restart aggregator"]
         inject_overlapping_faults(cluster, random.Random(0), names)
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+@pytest.mark.parametrize("options", [{"use_etcd": False}, {"rule": "median"}], ids=["sqlite", "median"])
+def test_promises_hold_in_other_configurations(tmp_path, options):
+    generator = random.Random(0)
+    with FaultCluster(tmp_path, **options) as cluster:
+        cluster.start_all()
+        for name in ("kill aggregator at sealed", "power loss all at replicated", "old disk replica"):
+            inject_fault(cluster, generator, name)
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_revocation_and_final_round_survive_faults(tmp_path):
+    generator = random.Random(0)
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        revoke_worker_before_fault(cluster, generator)
+        finish_run_under_power_loss(cluster, generator)
         assert find_violations(cluster.collect_evidence()) == {}
 
 

@@ -60,6 +60,13 @@ def test_leader_elected_without_a_storage_majority_reports_a_pause(tmp_path):
         )
 
 
+def test_restarted_worker_gets_no_older_round_from_a_deposed_leader(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        inject_fault(cluster, random.Random(0), "resume deposed leader")
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
 def test_restarted_worker_is_not_told_that_its_second_update_was_included(tmp_path):
     with FaultCluster(tmp_path, deadline_seconds=1000) as cluster:
         cluster.start_all()

@@ -10,16 +10,16 @@ import numpy as np
 from safetensors.numpy import load_file
 
 from pullpush import ArrayWorker, Client
-from pullpush.errors import UnavailableError
+from pullpush.errors import RunFailedError, UnavailableError
 from tests.faults import marks
 from tests.faults.disk import count_copies
-from tests.faults.history import Answered, Crashed, Observed, Recorder, Sent, StatusRead
+from tests.faults.history import Answered, Crashed, Finished, Observed, Recorder, Sent, StatusRead
 
 LATE_PROBABILITY = 0.01
 DIVERGENCE_PROBABILITY = 0.005
 
 
-def _observe(config, source, commit, **fields):
+def _create_observation(config, source, commit, **fields):
     observed_at = time.time()
     return Observed(
         time=observed_at,
@@ -37,26 +37,31 @@ def _has_local_replicas(config):
     return all(config.get_data_directory(server.name).exists() for server in config.get_servers("replica"))
 
 
-def run_worker(config, history_directory, index, train_seconds, is_uniform):
+def run_worker(config, history_directory, index, train_seconds, is_uniform, update_factor=1.0):
     """Contributes marked updates until the run ends.
 
     Speeds vary, and a few updates are late or non-finite. With `is_uniform`, every update has all H steps and is a
-    function of the worker and the round, so that two runs commit the same bytes.
+    function of the worker and the round, so that two runs commit the same bytes. Each update is multiplied by
+    `update_factor`.
     """
     recorder = Recorder(history_directory, f"worker-{index}")
     try:
         with ArrayWorker(load_file(config.resolve_path(config.run.initial_model)), config.path, index=index) as worker:
-            _run_rounds(worker, recorder, train_seconds, is_uniform)
-    except Exception:
+            _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor)
+    except Exception as error:
+        if isinstance(error, RunFailedError) and "revoked" in str(error):
+            return
         recorder.record(Crashed(error=traceback.format_exc()))
         raise
 
 
-def _run_rounds(worker, recorder, train_seconds, is_uniform):
-    config, index, previous_round = worker.config, worker.index, None
+def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
+    config, index, previous_round, included_round = worker.config, worker.index, None, None
     while current := worker.begin_round():
-        recorder.record(_observe(config, "worker", worker.verified_commit))
-        start_probe = marks.get_probe(worker.tensors)
+        recorder.record(_create_observation(config, "worker", worker.verified_commit))
+        start = {"parent_hash": current.parent_hash, "start_probe": marks.get_probe(worker.tensors)}
+        if included_round != current.number - 1:
+            start["start_hash"] = marks.hash_model(worker.tensors)
         generator = random.Random(f"{index} {current.number} {current.number == previous_round}")
         previous_round = current.number
         if is_uniform:
@@ -64,16 +69,28 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform):
             step_count, mark = config.run.local_steps, zlib.crc32(f"{index} {current.number}".encode()) | 1
         else:
             step_count, mark = _take_steps(worker, generator, train_seconds), random.getrandbits(32) | 1
-        marks.add_update(worker.tensors, config.worker_count, index, current.number, mark)
+        marks.add_update(worker.tensors, config.worker_count, index, current.number, mark, update_factor)
         if not is_uniform and generator.random() < DIVERGENCE_PROBABILITY:
             worker.tensors[marks.TENSOR_NAMES[-1]][-1, -1] = np.nan
         identity = {"worker": index, "round": current.number, "mark": mark}
-        recorder.record(Sent(**identity, parent_hash=current.parent_hash, steps=step_count, start_probe=start_probe))
-        outcome = worker.finish_round(step_count, 1.0)
-        recorder.record(Answered(**identity, is_included=outcome.is_included, reason=outcome.reason))
-    recorder.record(_observe(config, "worker", worker.verified_commit))
+        recorder.record(Sent(**identity, **start, steps=step_count))
+        answer = _finish_round(worker, step_count, identity)
+        recorder.record(answer)
+        included_round = current.number if answer.is_included else None
+    recorder.record(_create_observation(config, "worker", worker.verified_commit))
     final_hash = marks.hash_model(worker.tensors)
     recorder.record(Observed(source="model", round=worker.verified_commit.round, model_hash=final_hash))
+    recorder.record(Finished(round=worker.verified_commit.round))
+
+
+def _finish_round(worker, step_count, identity):
+    correction = worker.correction[: marks.PHASE_COUNT * worker.config.worker_count * marks.BLOCK_SIZE]
+    previous = correction.copy()
+    outcome = worker.finish_round(step_count, 1.0)
+    has_advanced = bool(correction.any() and (correction != previous).any())
+    return Answered(
+        **identity, is_included=outcome.is_included, reason=outcome.reason, has_advanced_correction=has_advanced
+    )
 
 
 def _take_steps(worker, generator, train_seconds):
@@ -92,12 +109,16 @@ def run_reader(config, history_directory, name, interval_seconds):
     """Polls the head and the status, follows the commits, and rereads models, until it has seen the final round."""
     recorder, is_finished = Recorder(history_directory, name), threading.Event()
 
-    def poll_head(client):
+    def poll_head(client, source="head"):
         requested_at = time.time()
         head = client.get_head()
         recorder.record(
-            _observe(config, "head", head.commit, contributors=head.contributors, requested_at=requested_at)
+            _create_observation(config, source, head.commit, contributors=head.contributors, requested_at=requested_at)
         )
+
+    def poll_head_with_new_client(_):
+        with Client(config.path, timeout_seconds=5) as client:
+            poll_head(client, "new client")
 
     def poll_status(client):
         status = client.get_status()
@@ -111,10 +132,11 @@ def run_reader(config, history_directory, name, interval_seconds):
 
     def follow_commits(client):
         for record in client.follow_commits():
-            recorder.record(_observe(config, "stream", record.commit, contributors=record.contributors))
+            recorder.record(_create_observation(config, "stream", record.commit, contributors=record.contributors))
+        recorder.record(Finished(round=record.round))
         is_finished.set()
 
-    def repeat(read, delay_seconds):
+    def repeat_read(read, delay_seconds):
         with Client(config.path, timeout_seconds=5) as client:
             while not is_finished.is_set():
                 try:
@@ -125,6 +147,7 @@ def run_reader(config, history_directory, name, interval_seconds):
                     recorder.record(Crashed(error=traceback.format_exc()))
                 is_finished.wait(delay_seconds * random.uniform(0.5, 1.5))
 
-    for read, factor in ((poll_head, 1), (poll_status, 3), (reread_model, 15), (follow_commits, 15)):
-        threading.Thread(target=repeat, args=(read, factor * interval_seconds), daemon=True).start()
+    interval_counts = {poll_head: 1, poll_status: 3, poll_head_with_new_client: 5, reread_model: 15, follow_commits: 15}
+    for read, count in interval_counts.items():
+        threading.Thread(target=repeat_read, args=(read, count * interval_seconds), daemon=True).start()
     is_finished.wait()
