@@ -1,4 +1,4 @@
-"""Trains a task of `benchmarks.accuracy` with PyTorch worker processes, and prints held-out accuracy and utilization.
+"""Trains a task of `benchmarks.accuracy` with PyTorch worker processes, and checks P1 to P4 on the recorded run.
 
 On one machine:
 
@@ -7,151 +7,45 @@ On one machine:
 A worker needs about 0.4 s of CPU per round, or 1 s for `cnn`. Set --compute-seconds high enough for the cores, so that
 `steps_mean` is near 455; otherwise waiting for a core makes more stragglers than the simulator has.
 
-On separate machines, write a cluster file with `python -m benchmarks.sync_round plan`, run `prepare` on its directory
-with the task's options, and copy the directory to every host. Then start `workers` on the worker hosts,
-`pullpush server` on the server hosts, and `report` anywhere. `check` takes the directory with all hosts' `history/`.
+docs/whole-job.md has the steps for separate machines, which use `prepare`, `workers` and `report`.
 """
 
 import argparse
 import multiprocessing.connection
 import shutil
+import signal
 import statistics
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import torch
 
 import pullpush
 from benchmarks.sync_round import load_config, print_figures, summarize
-from benchmarks.training_workload import StepPacer, TrainingData, get_relative_slowdown
+from benchmarks.training_worker import SHIFT_STRENGTH, Job, add_marks, get_arrays, run_worker
+from benchmarks.training_workload import TrainingData
+from pullpush.cli.launch.topology import get_worker_indices
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
-from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
+from pullpush.demo.attacks import ATTACK_NAMES
 from pullpush.demo.tasks import TASKS
-from pullpush.worker.torch_loss import AdjustedLoss
-from pullpush.worker.torch_tensors import convert_to_array, describe_tensors, get_tensors
-from tests.faults.checker import Evidence, check_order
-from tests.faults.history import HistoryReader, Observed, Recorder
+from pullpush.worker.torch_tensors import describe_tensors, get_tensors
+from tests.faults.checker import Evidence, find_violations
+from tests.faults.disk import summarize_disk
+from tests.faults.history import Fault, HistoryReader, Recorder
+from tests.faults.workload import run_reader
 
-ATTACKER_FRACTION = 0.1
-_SHIFT_STRENGTH = 0.07
-_PADDING_CHANGE = 1e-9
-"""Per value and round: far too small to affect the rule's decisions."""
-
-
-class Job(msgspec.Struct, frozen=True):
-    """The options that every host needs. `prepare` saves them beside the cluster file."""
-
-    task: str
-    seed: int
-    attack: str | None
-    strength: float | None
-    compute_seconds: float
-    parameters: int
-    learning_rate: float | None
-
-    def count_attackers(self, config):
-        """The attackers have the lowest indices, so they are all in the first site."""
-        return int(ATTACKER_FRACTION * config.worker_count) if self.attack else 0
+_READER_COUNT = 2
+_READER_INTERVAL_SECONDS = 0.2
 
 
 def load_run(options):
     config = load_config(options)
     job = msgspec.json.decode(config.resolve_path("job.json").read_bytes(), type=Job)
     return config, job, TrainingData(job.task, config.worker_count, len(set(config.worker_sites)), job.seed)
-
-
-def add_padding(job, model):
-    """Adds a parameter that no step uses, so that rounds transfer `job.parameters` values."""
-    if (count := job.parameters - sum(each.numel() for each in model.parameters())) > 0:
-        model.padding = torch.nn.Parameter(torch.ones(count) * _PADDING_CHANGE)
-    return model
-
-
-def corrupt_upload(job, worker, generator):
-    """Adds the attack to the error-feedback residual, so that the attacker keeps the state of an honest worker."""
-    arrays = worker.array_worker
-    sent = arrays.parameters.copy()
-    if job.attack == "shift-constant":  # along a direction from a seed that all attackers share
-        shared_generator, direction = torch.Generator().manual_seed(0), np.zeros_like(sent)
-        for spec in arrays.layout.get_specs("parameter"):
-            arrays.layout.get_view(spec, direction)[:] = torch.randn(spec.shape, generator=shared_generator).numpy()
-        sent += (
-            (job.strength or _SHIFT_STRENGTH) * arrays.verified_commit.spread / np.linalg.norm(direction) * direction
-        )
-    else:
-        settings = {"round_number": worker.round.number, "generator": generator, "strength": job.strength}
-        corrupt_model(job.attack, sent, arrays.start, **settings)
-    arrays._consensus._residual += sent - arrays.parameters
-
-
-def record_commit(recorder, commit):
-    fields = {name: getattr(commit, name) for name in ("round", "model_hash", "attempt", "parent_hash")}
-    recorder.record(Observed(source="worker", **fields))
-
-
-def run_worker(config, job, data, index):
-    task, is_attacker = data.task, index < job.count_attackers(config)
-    generator, recorder = np.random.default_rng(index), Recorder(config.resolve_path("history"), f"worker-{index}")
-    if is_attacker and job.attack in ATTACK_NAMES:
-        inputs, labels = data.problem.shards[index]
-        data.problem.shards[index] = inputs, corrupt_labels(job.attack, labels, task.class_count)
-    model = task.create_model()
-    optimizer = task.create_optimizer(model)
-    for group in optimizer.param_groups:
-        group["lr"] = job.learning_rate or group["lr"]
-    class_counts = np.bincount(data.problem.shards[index][1], minlength=task.class_count)
-    criterion = AdjustedLoss(
-        torch.nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index), worker_count=config.worker_count
-    )
-
-    def finish_training(arrays):
-        if "padding" in arrays.tensors:
-            arrays.tensors["padding"] += _PADDING_CHANGE
-        if is_attacker:
-            corrupt_upload(job, worker, generator)
-
-    with pullpush.Worker(
-        add_padding(job, model),
-        optimizer,
-        config.path,
-        scheduler=lambda completed_rounds: task.get_learning_rate_factor(completed_rounds / config.run.rounds),
-        index=index,
-        on_round_end=finish_training,
-    ) as worker:
-        for inputs, labels in worker.iterate(data.iterate_batches(index)):
-            if worker.step_count == 0:
-                record_commit(recorder, worker.array_worker.verified_commit)
-                fleet = config.worker_count, worker.round.number, job.seed
-                slowdown = 1.0 if is_attacker else get_relative_slowdown(*fleet, data.slowdown_indices[index])
-                pacer = StepPacer(job.compute_seconds / config.run.local_steps, slowdown)
-            optimizer.zero_grad()
-            criterion(model(inputs), labels).backward()
-            optimizer.step()
-            pacer.finish_step(worker.step_count)
-        record_commit(recorder, worker.array_worker.verified_commit)
-
-
-def run_workers(config, job, data, host):
-    """Exits at the first failure, since the run could otherwise wait for its quorum without end."""
-    hosts = [group.host for group in config.document.workers for _ in range(group.count)]
-    context = multiprocessing.get_context("fork")
-    processes = [
-        context.Process(target=run_worker, name=f"worker {index}", args=(config, job, data, index), daemon=True)
-        for index, each in enumerate(hosts)
-        if each == host
-    ]
-    if not processes:
-        sys.exit(f"{config.path} has no workers on --host {host}")
-    for process in processes:
-        process.start()
-    while processes := [each for each in processes if each.exitcode != 0]:
-        if failed := [each for each in processes if each.exitcode]:
-            sys.exit(f"{failed[0].name} exited with {failed[0].exitcode}")
-        multiprocessing.connection.wait([each.sentinel for each in processes])
 
 
 def prepare_run(options):
@@ -163,9 +57,28 @@ def prepare_run(options):
     groups = [replace(each, shard_sizes=[next(sizes) for _ in range(each.count)]) for each in config.document.workers]
     run = replace(config.run, rounds=options.rounds, local_steps=options.local_steps)
     replace(config.document, run=run, workers=groups).save(config.path)
-    tensors = get_tensors(add_padding(job, data.task.create_model()))
-    arrays = {name: convert_to_array(tensor) for name, tensor in tensors.items()}
-    pullpush.save_model(config.resolve_path(run.initial_model), arrays, describe_tensors(tensors))
+    model = add_marks(config, job, data.task.create_model())
+    pullpush.save_model(config.resolve_path(run.initial_model), get_arrays(model), describe_tensors(get_tensors(model)))
+
+
+def start_process(name, target, *arguments):
+    process = multiprocessing.get_context("fork").Process(target=target, name=name, args=arguments, daemon=True)
+    process.start()
+    return process
+
+
+def start_workers(config, job, data, host):
+    if not (indices := get_worker_indices(config).get(host)):
+        sys.exit(f"{config.path} has no workers on --host {host}")
+    return [start_process(f"worker-{index}", run_worker, config, job, data, index) for index in indices]
+
+
+def wait_for_processes(processes):
+    """Exits at the first failure, since the run could otherwise wait for its quorum without end."""
+    while processes := [each for each in processes if each.exitcode != 0]:
+        if failed := [each for each in processes if each.exitcode]:
+            sys.exit(f"{failed[0].name} exited with {failed[0].exitcode}")
+        multiprocessing.connection.wait([each.sentinel for each in processes])
 
 
 def report_run(config, job, data):
@@ -185,18 +98,28 @@ def report_run(config, job, data):
     if attacker_trusts := [each.trust for each in sealed if each.worker < attacker_count]:
         figures["attacker_trust"] = statistics.fmean(attacker_trusts)
     print_figures(msgspec.structs.asdict(job) | figures | scores)
-    recorder = Recorder(config.resolve_path("history"), "reader-0")
-    for record in records:
-        record_commit(recorder, record.commit)
 
 
-def check_history(options):
-    """Checks P2: every worker saw, in order, the chain that `report` verified."""
-    events = HistoryReader(options.directory / "history").read_new_events()
-    violations = list(check_order(Evidence(load_config(options), events, [])))
-    print_figures({"recorded_processes": len({each.actor for each in events}), "order_violations": len(violations)})
-    if violations:
-        sys.exit("\n".join(violations[:20]))
+def inject_storage_outage(cluster, seconds):
+    """Pauses a majority of the replicas for `seconds` once round 1 is committed, and records the fault."""
+    config = cluster.config
+    with pullpush.Client(config.path, timeout_seconds=120) as client:
+        next(record for record in client.follow_commits() if record.round >= 1)
+    names = [server.name for server in config.get_servers("replica")[: config.replica_majority]]
+    for name in names:
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+    fault = Fault(kind="pause", target=",".join(names), started_at=time.time(), outage="storage")
+    time.sleep(seconds)
+    Recorder(config.resolve_path("history"), "injector-0").record(fault)
+    for name in names:
+        cluster.processes[name].send_signal(signal.SIGCONT)
+
+
+def collect_evidence(config):
+    """Reads the history and the replicas' directories of a stopped run on this machine."""
+    directories = [config.get_data_directory(server.name) for server in config.get_servers("replica")]
+    disks = [summarize_disk(directory, config.worker_count) for directory in directories]
+    return Evidence(config, HistoryReader(config.resolve_path("history")).read_new_events(), disks)
 
 
 def run_local(options):
@@ -205,20 +128,31 @@ def run_local(options):
         fleet = {"worker_count": options.workers, "site_count": options.sites, "use_etcd": bool(shutil.which("etcd"))}
         with LocalCluster.create(options.directory, RunSettings(rounds=options.rounds), **fleet) as cluster:
             prepare_run(options)
-            run = load_run(options)
+            config, job, data = load_run(options)
             cluster.start()
-            run_workers(*run, options.host)
-            report_run(*run)
-        check_history(options)
+            processes, history_directory = (
+                start_workers(config, job, data, options.host),
+                config.resolve_path("history"),
+            )
+            for name in (f"reader-{index}" for index in range(_READER_COUNT)):
+                processes.append(
+                    start_process(name, run_reader, config, history_directory, name, _READER_INTERVAL_SECONDS)
+                )
+            if options.outage_seconds:
+                processes.append(start_process("injector-0", inject_storage_outage, cluster, options.outage_seconds))
+            wait_for_processes(processes)
+            report_run(config, job, data)
+        violations = find_violations(collect_evidence(config))
+    print_figures({"violations": {name: messages[:20] for name, messages in violations.items()}})
+    sys.exit(bool(violations))
 
 
 def main():
     commands = {
         "local": run_local,
         "prepare": prepare_run,
-        "workers": lambda options: run_workers(*load_run(options), options.host),
+        "workers": lambda options: wait_for_processes(start_workers(*load_run(options), options.host)),
         "report": lambda options: report_run(*load_run(options)),
-        "check": check_history,
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
@@ -227,14 +161,15 @@ def main():
     add("--host", default="127.0.0.1", help="for `workers`: this host's name in the cluster file")
     add("--workers", type=int, default=256, help="for `local`")
     add("--sites", type=int, default=4, help="for `local`")
+    add("--outage-seconds", type=float, help="for `local`: pauses a majority of the replicas after round 1")
     add("--task", choices=TASKS, default="mixture")
     add("--seed", type=int, default=10)
     add("--rounds", type=int, default=300)
     add("--local-steps", type=int, default=500)
     add("--attack", choices=("shift-constant", *ATTACK_NAMES), help="by a tenth of the workers")
-    add("--strength", type=float, help=f"of the attack; shift-constant's is in spreads, by default {_SHIFT_STRENGTH}")
+    add("--strength", type=float, help=f"of the attack; shift-constant's is in spreads, by default {SHIFT_STRENGTH}")
     add("--compute-seconds", type=float, default=0.0, help="the median worker's least time for a round's steps")
-    add("--parameters", type=int, default=0, help="pads the model to this count")
+    add("--parameters", type=int, default=0, help="pads the model to about this count")
     add("--learning-rate", type=float, help="by default the task's")
     options = parser.parse_args()
     if options.command != "local" and options.directory is None:

@@ -1,0 +1,152 @@
+"""One recorded PyTorch worker of `benchmarks.training_run`: its training loop, its attack and its marks."""
+
+import random
+
+import msgspec
+import numpy as np
+import torch
+
+import pullpush
+from benchmarks.training_workload import StepPacer, get_relative_slowdown
+from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
+from pullpush.worker.torch_loss import AdjustedLoss
+from pullpush.worker.torch_tensors import convert_to_array, get_tensors
+from tests.faults import marks
+from tests.faults.history import Answered, Finished, Observed, Recorder, Sent
+
+ATTACKER_FRACTION = 0.1
+SHIFT_STRENGTH = 0.06
+"""In spreads: the strength of the simulated run in docs/robustness.md."""
+
+
+class Job(msgspec.Struct, frozen=True):
+    """The options that every host needs."""
+
+    task: str
+    seed: int
+    attack: str | None
+    strength: float | None
+    compute_seconds: float
+    parameters: int
+    learning_rate: float | None
+
+    def count_attackers(self, config):
+        """The attackers have the lowest indices, so they are all in the first site."""
+        return int(ATTACKER_FRACTION * config.worker_count) if self.attack else 0
+
+
+def add_marks(config, job, model):
+    """Adds the tensors of tests/faults/marks.py, which no step uses. They also pad `model` to `job.parameters`."""
+    padding_count = job.parameters - sum(each.numel() for each in model.parameters())
+    tensors = marks.create_model(config.worker_count, padding_count, [marks.EMBEDDED_NAME])
+    model.register_parameter(marks.EMBEDDED_NAME, torch.nn.Parameter(torch.from_numpy(tensors[marks.EMBEDDED_NAME])))
+    for name in marks.BUFFER_NAMES:
+        model.register_buffer(name, torch.from_numpy(tensors[name]))
+    return model
+
+
+def get_arrays(model):
+    return {name: convert_to_array(tensor) for name, tensor in get_tensors(model).items()}
+
+
+def get_trained_specs(layout):
+    return [spec for spec in layout.get_specs("parameter") if spec.name != marks.EMBEDDED_NAME]
+
+
+def corrupt_upload(job, worker, generator):
+    """Adds the attack to the error-feedback residual, so that the attacker keeps the state of an honest worker."""
+    arrays, layout = worker.array_worker, worker.array_worker.layout
+    if job.attack == "shift-constant":  # along a direction from a seed that all attackers share
+        shared_generator, change = torch.Generator().manual_seed(0), np.zeros_like(arrays.parameters)
+        for spec in get_trained_specs(layout):
+            layout.get_view(spec, change)[:] = torch.randn(spec.shape, generator=shared_generator).numpy()
+        change *= (job.strength or SHIFT_STRENGTH) * arrays.verified_commit.spread / np.linalg.norm(change)
+    else:
+        change = arrays.parameters.copy()
+        settings = {"round_number": worker.round.number, "generator": generator, "strength": job.strength}
+        corrupt_model(job.attack, change, arrays.start, **settings)
+        change -= arrays.parameters
+    for spec in get_trained_specs(layout):  # The marks stay readable.
+        layout.get_view(spec, arrays._consensus._residual)[:] += layout.get_view(spec, change)
+
+
+class RoundRecorder:
+    """Marks a worker's updates and records its rounds. It wraps `finish_round`, whose outcome `Worker` hides."""
+
+    def __init__(self, worker, model):
+        self._worker, self._model, self._arrays = worker, model, worker.array_worker
+        self._recorder = Recorder(worker.config.resolve_path("history"), f"worker-{worker.index}")
+        self._finish_round, self._arrays.finish_round = self._arrays.finish_round, self._finish_marked_round
+        self._included_round = self._start = None
+
+    def record_round_start(self):
+        current, tensors = self._worker.round, get_arrays(self._model)
+        self._record_commit()
+        self._start = {"parent_hash": current.parent_hash, "start_probe": marks.get_probe(tensors)}
+        if self._included_round != current.number - 1:
+            self._start["start_hash"] = marks.hash_model(tensors)
+
+    def record_run_end(self):
+        number, model_hash = self._arrays.verified_commit.round, marks.hash_model(get_arrays(self._model))
+        self._record_commit()
+        self._recorder.record(Observed(source="model", round=number, model_hash=model_hash))
+        self._recorder.record(Finished(round=number))
+
+    def _record_commit(self):
+        names = ("round", "model_hash", "attempt", "parent_hash")
+        fields = {name: getattr(self._arrays.verified_commit, name) for name in names}
+        self._recorder.record(Observed(source="worker", **fields))
+
+    def _copy_correction(self):
+        layout, correction = self._arrays.layout, self._arrays.correction
+        return np.concatenate([layout.get_view(spec, correction).ravel() for spec in get_trained_specs(layout)])
+
+    def _finish_marked_round(self, step_count, learning_rate_sums):
+        worker, previous_correction = self._worker, self._copy_correction()
+        identity = {"worker": worker.index, "round": worker.round.number, "mark": random.getrandbits(32) | 1}
+        marks.add_update(self._arrays.tensors, worker.config.worker_count, *identity.values())
+        self._recorder.record(Sent(**identity, **self._start, steps=step_count))
+        outcome = self._finish_round(step_count, learning_rate_sums)
+        correction = self._copy_correction()
+        answer = Answered(**identity, is_included=outcome.is_included, reason=outcome.reason)
+        answer.has_advanced_correction = bool(correction.any() and (correction != previous_correction).any())
+        self._recorder.record(answer)
+        self._included_round = worker.round.number if outcome.is_included else None
+        return outcome
+
+
+def run_worker(config, job, data, index):
+    """Trains as worker `index` until the run ends, and records its history beside the cluster file."""
+    task, is_attacker = data.task, index < job.count_attackers(config)
+    generator = np.random.default_rng(index)
+    if is_attacker and job.attack in ATTACK_NAMES:
+        inputs, labels = data.problem.shards[index]
+        data.problem.shards[index] = inputs, corrupt_labels(job.attack, labels, task.class_count)
+    model = task.create_model()
+    optimizer = task.create_optimizer(model)
+    for group in optimizer.param_groups:
+        group["lr"] = job.learning_rate or group["lr"]
+    class_counts = np.bincount(data.problem.shards[index][1], minlength=task.class_count)
+    criterion = AdjustedLoss(
+        torch.nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index), worker_count=config.worker_count
+    )
+    with pullpush.Worker(
+        add_marks(config, job, model),
+        optimizer,
+        config.path,
+        scheduler=lambda completed_rounds: task.get_learning_rate_factor(completed_rounds / config.run.rounds),
+        index=index,
+        on_round_end=(lambda _: corrupt_upload(job, worker, generator)) if is_attacker else None,
+    ) as worker:
+        recorder = RoundRecorder(worker, model)
+        for inputs, labels in worker.iterate(data.iterate_batches(index)):
+            if worker.step_count == 0:
+                recorder.record_round_start()
+                fleet = config.worker_count, worker.round.number, job.seed
+                slowdown = 1.0 if is_attacker else get_relative_slowdown(*fleet, data.slowdown_indices[index])
+                pacer = StepPacer(job.compute_seconds / config.run.local_steps, slowdown)
+            optimizer.zero_grad()
+            criterion(model(inputs), labels).backward()
+            optimizer.step()
+            pacer.finish_step(worker.step_count)
+        recorder.record_run_end()
