@@ -2,6 +2,7 @@
 
 import difflib
 import math
+import os
 import re
 import tomllib
 from collections import Counter
@@ -19,6 +20,7 @@ from msgspec import Meta, Struct
 from pullpush.algorithm.settings import AlgorithmSettings, Bits, Rule
 from pullpush.errors import ConfigError
 
+CLUSTER_FILE_NAME = "cluster.toml"
 MAX_WORKER_COUNT = 4096
 
 Role = Literal["coordinator", "aggregator", "replica", "etcd"]
@@ -81,7 +83,9 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in ("servers", "workers") for entry in document.pop(key)
         ]
         temporary = path.with_name(f"{path.name}.tmp")  # Running servers reread the file.
-        temporary.write_text(tomli_w.dumps(document) + "".join(entries), encoding="utf-8")
+        with temporary.open("w", encoding="utf-8") as file:
+            print(tomli_w.dumps(document), *entries, sep="", end="", file=file, flush=True)
+            os.fsync(file)
         temporary.replace(path)
 
 

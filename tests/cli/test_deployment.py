@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from pullpush import save_model
 from pullpush.cli.deploy.bundles import load_certificate
+from pullpush.cli.deploy.host import run_workers
+from pullpush.cli.exit_codes import OverdueError
 from pullpush.client import Client
 from pullpush.config import Config
 from tests.cli.commands import (
@@ -60,6 +62,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     assert list_files(bundles / "gpu-b") == {"cluster.toml", "ca.pem", "worker-1.pem"}
     assert list_files(bundles / "127.0.0.3") == {
         *("cluster.toml", "initial.safetensors", "ca.pem", "etcd-ca.pem", "log-client.pem", "sketch.seed"),
+        "run.id",
         *(f"{role}-{role}-1.pem" for role in ("coordinator", "aggregator", "replica", "etcd")),
     }
     assert all(path.stat().st_mode & 0o077 == 0 for path in bundles.glob("*/credentials/*"))
@@ -178,6 +181,25 @@ def test_revoked_worker_is_not_restarted_and_wait_follows_a_new_deadline(single_
         assert waiter.wait() == 7
 
 
+def test_workers_stop_when_the_run_is_stalled_after_its_deadline(single_host_file, monkeypatch):
+    monkeypatch.setattr("pullpush.cli.deploy.leader_probe.OVERDUE_INTERVAL_SECONDS", 0.5)
+    single_host_file.write_text(
+        single_host_file.read_text().replace("[run]", "[run]\nfinish_by = 2020-01-01T00:00:00Z")
+    )
+    with pytest.raises(OverdueError, match="no round was committed"):
+        run_workers(Config.load(single_host_file), WORKER_HOSTS[0], SCRIPT)
+
+
+def test_servers_resume_their_data_with_new_certificates(single_host_file):
+    directory, host_option = single_host_file.parent, ["--host", SERVER_HOSTS[0]]
+    assert json.loads(run_pullpush("stop", directory, *host_option, "--json").stdout) == {"stopped": ["server"]}
+    for path in directory.glob("credentials/*.pem"):
+        path.unlink()
+    run_pullpush("init", directory)
+    with start_pullpush("server", directory, *host_option):
+        run_pullpush("check", directory, "--wait-seconds", 60)
+
+
 def test_servers_and_data_of_the_previous_night_are_not_taken_for_the_new_run(single_host_file, tmp_path):
     path, host_option = tmp_path / "next" / "cluster.toml", ["--host", SERVER_HOSTS[0]]
     save_model(tmp_path / "start.safetensors", {"weight": np.ones(300, np.float32)})
@@ -188,6 +210,8 @@ def test_servers_and_data_of_the_previous_night_are_not_taken_for_the_new_run(si
         client.get_head()
     run_pullpush("stop", single_host_file, *host_option)
     shutil.copytree(single_host_file.with_name("data"), path.with_name("data"), dirs_exist_ok=True)
+    assert "holds an earlier run" in run_pullpush("server", path, *host_option, expected_code=2).stderr
+    (path.with_name("data") / "run.id").unlink()
     with start_pullpush("server", path, *host_option):
         assert "those of an earlier run" in run_pullpush("wait", path, expected_code=2).stderr
         wait_until(lambda: [each["topic"] for each in read_errors(path)] == ["model"])

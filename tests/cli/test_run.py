@@ -55,6 +55,16 @@ def test_run_writes_outputs_and_repeating_it_starts_no_second_run(tmp_path):
     assert read_rounds(directory) == rounds
 
 
+def test_edited_script_does_not_get_the_model_of_its_earlier_version(tmp_path):
+    script = tmp_path / "train.py"
+    shutil.copy(SCRIPT[1], script)
+    arguments = ["run", "--workers", 1, "--rounds", 1, "--no-etcd", "--", SCRIPT[0], script]
+    run_pullpush(*arguments, cwd=tmp_path)
+    script.write_text(script.read_text().replace("0.1", "0.2"))
+    for _ in range(2):
+        assert "earlier version of" in run_pullpush(*arguments, expected_code=2, cwd=tmp_path).stderr
+
+
 @pytest.mark.parametrize(
     ("number", "expected_code", "etcd_option"),
     [(signal.SIGINT, 130, "--no-etcd"), (signal.SIGTERM, 143, "--no-etcd"), (signal.SIGKILL, -9, "--etcd")],

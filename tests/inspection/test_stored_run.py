@@ -1,5 +1,6 @@
 """The inspection commands on an archive that format version 1 wrote. Every later release must replay it exactly."""
 
+import importlib.metadata
 import json
 import shutil
 from pathlib import Path
@@ -138,13 +139,28 @@ def test_archive_is_extended_and_never_mixed_with_a_run_directory(archive, tmp_p
         run_command("archive", archive, copy)
 
 
+def test_output_replaces_only_a_file_of_its_own_kind(archive, tmp_path):
+    outputs = {"export": tmp_path / "model", "report": tmp_path / "page"}
+    for command, path in [*outputs.items()] * 2:
+        run_command(command, archive, "-o", path)
+    for command, path in [("export", archive / "cluster.toml"), ("report", outputs["export"])]:
+        content = path.read_bytes()
+        with pytest.raises(ConfigError, match="is not replaced"):
+            run_command(command, archive, "-o", path)
+        assert path.read_bytes() == content
+
+
+def test_version_is_that_of_the_package():
+    assert run_command("--version") == f"pullpush {importlib.metadata.version('pullpush')}\n"
+
+
 def test_bad_arguments_name_their_cause(archive, tmp_path):
     for arguments, error, message in [
         (("status", tmp_path), ConfigError, "has no cluster.toml and is not an archive"),
         (("log", tmp_path / "missing.toml"), ConfigError, "No such file"),
         (("export", archive, "--round", 7), ConfigError, "the rounds are 0 to 6"),
         (("export", archive, "-o", tmp_path / "missing" / "model"), ConfigError, "cannot be written"),
-        (("report", archive, "-o", tmp_path), ConfigError, "cannot be written"),
+        (("report", archive, "-o", tmp_path), ConfigError, "is not an HTML page"),
         (("revoke", archive, 1), UnavailableError, "is an archive"),
     ]:
         with pytest.raises(error, match=message):

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from pullpush.algorithm.settings import Rule
-from pullpush.cli.inspect_commands import AsJson
+from pullpush.cli.inspect_commands import AsJson, print_result
 from pullpush.cli.run_commands import ClusterFilePath, Command, FinishBy, InitialModel, Quorum
 from pullpush.config import MAX_WORKER_COUNT, Config
 from pullpush.errors import ConfigError
@@ -61,16 +61,12 @@ def check(
     as_json: AsJson = False,
 ) -> None:
     """Check placement, certificates, reachability, link rates and disk space. Exits with 1 if there is an error."""
-    import msgspec
-
     from pullpush.cli.deploy.preflight import run_checks
 
     findings = run_checks(Config.load(cluster_file), wait_seconds)
     has_error = any(finding.level == "error" for finding in findings)
-    if as_json:
-        print(json.dumps({"passed": not has_error, "findings": msgspec.to_builtins(findings)}))
-    else:
-        print("\n".join(f"{each.level:<8} {each.topic:<13} {each.message}" for each in findings))
+    text = "\n".join(f"{each.level:<8} {each.topic:<13} {each.message}" for each in findings)
+    print_result(as_json, {"passed": not has_error, "findings": findings}, text)
     raise typer.Exit(int(has_error))
 
 
@@ -88,15 +84,16 @@ def workers(cluster_file: ClusterFilePath, command: Command, host: Host = None) 
     run_workers(Config.load(cluster_file), host, command)
 
 
-def stop(cluster_file: ClusterFilePath, host: Host = None) -> None:
+def stop(cluster_file: ClusterFilePath, host: Host = None, as_json: AsJson = False) -> None:
     """Stop this host's `server` and `workers`, and wait until they have exited. Their data stays."""
     from pullpush.cli.deploy.host import stop_host
 
     names = stop_host(Config.load(cluster_file), host)
-    print(f"Stopped: {', '.join(names)}" if names else f"Nothing runs here for {cluster_file}")
+    text = f"Stopped: {', '.join(names)}" if names else f"Nothing runs here for {cluster_file}"
+    print_result(as_json, {"stopped": names}, text)
 
 
-def reset_etcd(cluster_file: ClusterFilePath, host: Host = None) -> None:
+def reset_etcd(cluster_file: ClusterFilePath, host: Host = None, as_json: AsJson = False) -> None:
     """Start an empty etcd cluster on this host, after a majority of members lost their disks. The others rejoin."""
     from pullpush.cli.deploy.host import select_host
     from pullpush.cli.launch.etcd_member import request_reset
@@ -106,4 +103,5 @@ def reset_etcd(cluster_file: ClusterFilePath, host: Host = None) -> None:
     if not (members := [member for member in config.get_servers("etcd") if member.host == selected]):
         raise ConfigError(f"{cluster_file} has no etcd member on {selected}")
     request_reset(config, members[0].name)
-    print(f"{members[0].name} starts a new etcd cluster once `pullpush server` runs here")
+    text = f"{members[0].name} starts a new etcd cluster once `pullpush server` runs here"
+    print_result(as_json, {"member": members[0].name}, text)

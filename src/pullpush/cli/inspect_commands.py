@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import sys
 from collections.abc import Iterator
 from datetime import datetime
@@ -10,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError
 
 if TYPE_CHECKING:
@@ -19,7 +21,7 @@ if TYPE_CHECKING:
 
 RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory or an archive.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-_DEFAULT_RUN = Path("cluster.toml")
+_DEFAULT_RUN = Path(CLUSTER_FILE_NAME)
 
 
 def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
@@ -28,7 +30,7 @@ def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
 
     with _open_run(run, timeout_seconds=5) as (client, files):
         overview, _ = read_overview(client, files)
-    _print_result(as_json, overview, format_overview(overview))
+    print_result(as_json, overview, format_overview(overview))
 
 
 def log(
@@ -42,7 +44,7 @@ def log(
 
     with _open_run(run) as (client, _):
         for record in client.follow_commits(first) if follow else client.get_records(first):
-            _print_result(as_json, describe_record(record), _format_record(record))
+            print_result(as_json, describe_record(record), _format_record(record))
 
 
 def export(
@@ -52,6 +54,7 @@ def export(
     as_json: AsJson = False,
 ) -> None:
     """Write a committed model as safetensors, after checking its hash."""
+    _check_replaceable(output, rb'.{8}\{"', "a safetensors file")
     with _open_run(run) as (client, _), _explain_write_errors(output):
         record = client.export(output, round_number)
     _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
@@ -75,7 +78,7 @@ def archive(
     as_json: AsJson = False,
 ) -> None:
     """Copy every committed round to a directory that the other commands can read with no server up."""
-    from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, RunFiles
+    from pullpush.cli.inspection.run_files import EVALUATIONS_FILE_NAME, RunFiles
     from pullpush.protocol.files import write_durably
 
     with _open_run(run) as (client, files), _explain_write_errors(directory):
@@ -105,7 +108,7 @@ def revoke(
             )
         for worker in workers:
             client.revoke(worker)
-    _print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
+    print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
 
 
 def report(
@@ -116,9 +119,10 @@ def report(
     """Write one self-contained HTML page about the run so far."""
     from pullpush.cli.inspection.report import write_report
 
+    _check_replaceable(output, rb"<!doctype html", "an HTML page")
     with _open_run(run) as (client, files), _explain_write_errors(output):
         summary = write_report(client, files, output)
-    _print_result(as_json, summary | {"path": str(output)}, f"Wrote {output}")
+    print_result(as_json, summary | {"path": str(output)}, f"Wrote {output}")
 
 
 def metrics(
@@ -146,6 +150,16 @@ def _open_run(run: Path, timeout_seconds: float = 30) -> Iterator[tuple["Client"
         yield client, files
 
 
+def _check_replaceable(path: Path, signature: bytes, kind: str) -> None:
+    """Raises ConfigError unless `path` is missing, empty, or a regular file that starts with `signature`."""
+    if path.is_file():
+        with path.open("rb") as file:
+            if not (start := file.read(64)) or re.match(signature, start, re.DOTALL):
+                return
+    if path.exists():
+        raise ConfigError(f"{path} exists and is not {kind}, so it is not replaced; choose another --output")
+
+
 @contextlib.contextmanager
 def _explain_write_errors(path: Path) -> Iterator[None]:
     try:
@@ -154,7 +168,8 @@ def _explain_write_errors(path: Path) -> Iterator[None]:
         raise ConfigError(f"{path} cannot be written: {error.strerror}") from None
 
 
-def _print_result(as_json: bool, document: object, text: str) -> None:
+def print_result(as_json: bool, document: object, text: str) -> None:
+    """Prints a command's result, as JSON or as text."""
     import msgspec
 
     print(json.dumps(msgspec.to_builtins(document)) if as_json else text, flush=True)
@@ -162,7 +177,7 @@ def _print_result(as_json: bool, document: object, text: str) -> None:
 
 def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> None:
     document = {"round": record.round, "model_hash": record.commit.model_hash, "is_final": record.commit.is_final}
-    _print_result(as_json, document | fields, f"{text}; model hash {record.commit.model_hash}")
+    print_result(as_json, document | fields, f"{text}; model hash {record.commit.model_hash}")
 
 
 def _format_record(record: "Record") -> str:

@@ -2,8 +2,10 @@
 
 import atexit
 import gc
+import importlib.metadata
 import signal
 import sys
+from typing import Annotated
 
 import typer
 
@@ -37,6 +39,19 @@ for function in (
     app.command(rich_help_panel="Deploy")(function)
 for name in ("status", "log", "export", "verify", "report", "metrics", "archive", "revoke"):
     app.command(rich_help_panel="Inspect and operate")(getattr(inspect_commands, name))
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"pullpush {importlib.metadata.version('pullpush')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _read_common_options(
+    version: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the release.")] = False,
+) -> None:
+    pass
 
 
 def _exit_on_signal(number: int, _: object) -> None:

@@ -9,9 +9,17 @@ import typer
 from pullpush.algorithm.settings import Rule
 from pullpush.cli.exit_codes import OverdueError
 from pullpush.cli.inspect_commands import AsJson
-from pullpush.config import MAX_WORKER_COUNT
+from pullpush.config import CLUSTER_FILE_NAME, MAX_WORKER_COUNT
 
-ClusterFilePath = Annotated[Path, typer.Argument(metavar="CLUSTER_FILE", help="The cluster file.")]
+
+def _find_cluster_file(path: Path) -> Path:
+    return path / CLUSTER_FILE_NAME if path.is_dir() else path
+
+
+ClusterFilePath = Annotated[
+    Path,
+    typer.Argument(metavar="CLUSTER_FILE", callback=_find_cluster_file, help="The cluster file, or its directory."),
+]
 Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]

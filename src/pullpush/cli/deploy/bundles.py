@@ -2,6 +2,7 @@
 
 import filecmp
 import re
+import secrets
 import shutil
 from collections import defaultdict
 from collections.abc import Iterable
@@ -10,9 +11,8 @@ from pathlib import Path
 from cryptography import x509
 from msgspec.structs import replace
 
-from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.launch.topology import get_replica_client_identity, get_worker_indices
-from pullpush.config import Config, RunSettings, ServerSpec
+from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.protocol import files
 from pullpush.protocol.credentials import (
@@ -23,6 +23,9 @@ from pullpush.protocol.credentials import (
     Identity,
     create_credentials,
 )
+
+RUN_ID_FILE_NAME = "run.id"
+"""Tells apart two runs, even with the same initial model. It outlasts the certificates."""
 
 
 def list_server_credentials(config: Config, server: ServerSpec) -> set[str]:
@@ -66,9 +69,11 @@ def write_bundles(config: Config) -> dict[str, Path]:
     source = config.resolve_path(config.run.credentials_directory)
     _remove_outdated_certificates(config, source)
     create_credentials(config)
-    authorities = [source / f"{name}.{suffix}" for name in (AUTHORITY, ETCD_AUTHORITY) for suffix in ("key", "pem")]
-    for path in (*authorities, source / SKETCH_SEED_FILE, source, config.path, config.path.parent):
-        files.sync_directory(path)  # `init` can write everything else again.
+    if not (source / RUN_ID_FILE_NAME).exists():
+        files.write_durably(source / RUN_ID_FILE_NAME, [secrets.token_hex(16).encode()], 0o600)
+    for server in config.servers.values():
+        host_credentials[server.host].add(RUN_ID_FILE_NAME)
+    files.sync_directory(config.path.parent)  # The bundles need no fsync: `init` can write them again.
     defaults = RunSettings(rounds=1)
     run = replace(
         config.run, credentials_directory=defaults.credentials_directory, initial_model=defaults.initial_model

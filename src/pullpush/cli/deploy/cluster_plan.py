@@ -16,6 +16,7 @@ from pullpush.cli.launch.topology import plan_servers
 from pullpush.cli.local.launch_record import parse_finish_by
 from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
+from pullpush.protocol.files import create_directory
 
 DEFAULT_FIRST_PORT = 7400
 
@@ -42,7 +43,7 @@ class ClusterPlan:
             if self.template and self.template.resolve().parent == path.resolve().parent:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
-            path.parent.mkdir(parents=True, exist_ok=True)
+            create_directory(path.parent)
             config.document.save(path)
             return config
         config = Config.load(path)

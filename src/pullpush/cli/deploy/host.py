@@ -1,13 +1,18 @@
 """Runs the servers or the workers that a cluster file assigns to one host."""
 
-import asyncio
 import contextlib
 import errno
 import socket
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from pullpush.cli.deploy.bundles import list_host_credentials, list_server_credentials, list_worker_credentials
+from pullpush.cli.deploy.bundles import (
+    RUN_ID_FILE_NAME,
+    list_host_credentials,
+    list_server_credentials,
+    list_worker_credentials,
+)
+from pullpush.cli.deploy.leader_probe import OverdueWatch, is_worker_needed
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, log_event, stop_lock_holder, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor
 from pullpush.cli.launch.topology import (
@@ -17,12 +22,11 @@ from pullpush.cli.launch.topology import (
     get_worker_name,
 )
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import ConfigError, PullPushError, RunFailedError
-from pullpush.protocol.concurrency import LoopThread
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.protocol.credentials import get_credentials_path
+from pullpush.protocol.files import write_durably
 
 _LISTED_HOST_COUNT = 8
-_LEADER_TIMEOUT_SECONDS = 2.0
 
 
 def select_host(config: Config, host: str | None) -> str:
@@ -56,13 +60,15 @@ def run_servers(config: Config, host: str | None) -> None:
     with hold_lock(_get_lock_path(config, host, "server"), f"`pullpush server` for {host}"):
         for server in servers:
             _check_ports(server)
+        _claim_data_directory(config)
         _supervise(processes, are_servers=True)
 
 
 def run_workers(config: Config, host: str | None, command: Sequence[str]) -> None:
     """Returns when every worker has exited with code 0, was revoked, or has failed after the final round.
 
-    Raises RunFailedError if the run has failed, and CrashLoopError if all workers that remain keep failing.
+    Raises RunFailedError if the run has failed, OverdueError if it is stalled after `run.finish_by`, and CrashLoopError
+    if all workers that remain keep failing.
     """
     host = select_host(config, host)
     if not (indices := get_worker_indices(config).get(host)):
@@ -72,7 +78,11 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     processes = create_worker_processes(config, indices, command, None)
     indices_by_name = {get_worker_name(index): index for index in indices}
     with hold_lock(_get_lock_path(config, host, "workers"), f"`pullpush workers` for {host}"):
-        _supervise(processes, should_restart=lambda name: _is_worker_needed(config.path, indices_by_name[name]))
+        _supervise(
+            processes,
+            should_restart=lambda name: is_worker_needed(config.path, indices_by_name[name]),
+            on_poll=OverdueWatch(config.path, indices[0]).poll,
+        )
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:
@@ -84,6 +94,22 @@ def stop_host(config: Config, host: str | None) -> list[str]:
 
 def _get_lock_path(config: Config, host: str, command_name: str) -> Path:
     return config.resolve_path(config.run.data_directory, f"{command_name}-{host}.lock")
+
+
+def _claim_data_directory(config: Config) -> None:
+    """Copies the bundle's run id into the data directory. Raises ConfigError if that has another one."""
+    source = config.resolve_path(config.run.credentials_directory, RUN_ID_FILE_NAME)
+    path = config.resolve_path(config.run.data_directory, RUN_ID_FILE_NAME)
+    if not source.exists():  # Only `init` writes one.
+        return
+    if not path.exists():
+        with contextlib.suppress(OSError):  # Servers must start on a full disk too.
+            write_durably(path, [source.read_bytes()])
+    elif path.read_bytes() != source.read_bytes():
+        raise ConfigError(
+            f"{path.parent} holds an earlier run; copy this bundle to a new directory, or delete {path.name} there "
+            "to resume that run with these credentials"
+        )
 
 
 def _check_ports(server: ServerSpec) -> None:
@@ -99,43 +125,18 @@ def _check_ports(server: ServerSpec) -> None:
                 ) from None
 
 
-def _is_worker_needed(cluster_file: Path, index: int) -> bool:
-    """Asks the leader, as the exited worker, whether to restart it. Raises RunFailedError if the run has failed."""
-    from pullpush.worker.connection import Connection  # Imported here because it loads Numba.
-
-    connection: Connection | None = None
-
-    async def is_run_open() -> bool:
-        nonlocal connection
-        connection = Connection(Config.load(cluster_file), index)
-        async with asyncio.timeout(_LEADER_TIMEOUT_SECONDS):
-            return not (await connection.wait_for_head(0)).head.is_final
-
-    thread = LoopThread()
-    try:
-        return thread.run(is_run_open())
-    except (TimeoutError, ConfigError):
-        return True
-    except RunFailedError as error:
-        if connection and connection.announcement and connection.announcement.failure:
-            raise RunFailedError(f"the run failed: {error}") from None
-        log_event(f"{error}, so it is not restarted")
-        return False
-    finally:
-        thread.close(connection.transport.close if connection else None)
-
-
 def _supervise(
     processes: Sequence[ManagedProcess],
     *,
     are_servers: bool = False,
     should_restart: Callable[[str], bool] = lambda _: True,
+    on_poll: Callable[[], None] = lambda: None,
 ) -> None:
     try:
         for process in processes:
             process.start()
             log_event(f"started {process.name}", "info", pid=process.pid)
-        Supervisor(processes, log_event, are_servers=are_servers, should_restart=should_restart).run()
+        Supervisor(processes, log_event, are_servers=are_servers, should_restart=should_restart).run(on_poll=on_poll)
     finally:
         log_event("stopping", "info")
         stop_processes(processes)

@@ -8,11 +8,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from pullpush.config import Config
+from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError
 from pullpush.protocol.store import Store
 
-CLUSTER_FILE_NAME = "cluster.toml"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
 
 

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.errors import ConfigError
+from pullpush.protocol.files import create_directory
 
 STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
@@ -143,7 +144,7 @@ def log_event(message: str, level: str = "warning", **fields: object) -> None:
 def hold_lock(path: Path, holder: str) -> Iterator[None]:
     """Holds an exclusive lock, which ends with this process. Raises ConfigError, naming `holder`, if it is taken."""
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
+        create_directory(path.parent)
         file = path.open("a")
     except OSError as error:
         raise ConfigError(f"{path.parent} is not a writable directory: {error.strerror}") from None

@@ -109,14 +109,15 @@ class Supervisor:
         """Whether every process has finished."""
         return all(entry.is_finished for entry in self._entries)
 
-    def run(self, tolerated_count: float = math.inf) -> None:
-        """Polls until every process has finished.
+    def run(self, tolerated_count: float = math.inf, on_poll: Callable[[], None] = lambda: None) -> None:
+        """Polls, and calls `on_poll`, until every process has finished.
 
         Raises CrashLoopError if all unfinished processes, or more than `tolerated_count`, are crash-looping.
         """
         while not self.is_finished:
             time.sleep(POLL_SECONDS)
             self.poll()
+            on_poll()
             loops = self.get_crash_loops()
             unfinished_count = len(self._entries) - len(self.get_finished_names())
             if len(loops) > tolerated_count or 0 < len(loops) == unfinished_count:

@@ -1,8 +1,9 @@
 """launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import datetime, time, timedelta
+from os.path import isfile
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     started_at: float
     finish_by: str | None
     """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
+    script_hashes: dict[str, str] = {}
+    """Of the Python files in the training command, as of the last launch that trained."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":
@@ -45,6 +48,11 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
                     f"{directory} holds a run with {name} = {self.options.get(name)!r}, not {options.get(name)!r}; "
                     "repeat its command to resume it, or choose another --output-directory"
                 )
+
+
+def compute_script_hashes(command: Sequence[str]) -> dict[str, str]:
+    """Returns the hash of each Python file that `command` names."""
+    return {word: compute_hash(Path(word).read_bytes()) for word in command if word.endswith(".py") and isfile(word)}
 
 
 def get_default_directory(command_name: str, options: Mapping[str, Any]) -> Path:

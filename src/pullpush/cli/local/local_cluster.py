@@ -10,11 +10,10 @@ from pathlib import Path
 from typing import Self
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.processes import stop_processes
 from pullpush.cli.launch.topology import create_server_process, plan_servers
-from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import create_credentials
 
@@ -110,7 +109,6 @@ class LocalCluster:
         servers = plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())
         document = ClusterFile(run=run, algorithm=algorithm or AlgorithmSettings(), servers=servers, workers=workers)
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
-        directory.mkdir(parents=True, exist_ok=True)
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
         return cluster

@@ -16,15 +16,14 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.monitor import RunMonitor, print_message
-from pullpush.cli.inspection.run_files import CLUSTER_FILE_NAME
 from pullpush.cli.inspection.summary import describe_record, write_run_outputs
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
 from pullpush.cli.launch.topology import get_worker_name
-from pullpush.cli.local.launch_record import LaunchRecord, get_default_directory, parse_finish_by
+from pullpush.cli.local.launch_record import LaunchRecord, compute_script_hashes, get_default_directory, parse_finish_by
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.client import Client
-from pullpush.config import Config, RunSettings
+from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
 from pullpush.protocol.files import write_durably
 from pullpush.protocol.store import Store
@@ -95,7 +94,8 @@ class LocalRun:
                 if config.resolve_path(config.run.data_directory).exists():
                     record.check_options(directory, options.fixed_options)
                     with LocalCluster(_update_config(config, options, record)) as cluster:
-                        replace(record, finish_by=options.finish_by).save(directory)
+                        record = replace(record, finish_by=options.finish_by)
+                        record.save(directory)
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
@@ -111,11 +111,19 @@ class LocalRun:
 
         `workers` is one process per worker, or a single one that runs them all.
         """
+        script_hashes = compute_script_hashes(self._record.options.get("command", []))
+        if self._has_stored_final_round():
+            advice = "for a new one, choose another --output-directory"
+            if changed := [
+                name for name in script_hashes if script_hashes[name] != self._record.script_hashes.get(name)
+            ]:
+                raise ConfigError(f"this run finished with an earlier version of {changed[0]}; {advice}")
+            print_message(f"This run finished earlier; {advice}")
+            workers = []
+        else:
+            replace(self._record, script_hashes=script_hashes).save(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
-            if self._has_stored_final_round():
-                print_message("This run finished earlier; for a new one, choose another --output-directory")
-                workers = []
             for process in workers:
                 process.start()
             return self._supervise(workers, extra)
