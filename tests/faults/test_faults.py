@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from pullpush import Client
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
@@ -82,3 +83,14 @@ def test_power_loss_during_the_first_and_the_final_commit(tmp_path):
         evidence = cluster.collect_evidence()
     assert evidence.head_round == 1
     assert find_violations(evidence) == {}
+
+
+def test_new_leader_commits_the_open_round_without_another_upload(tmp_path):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        leader = cluster.stop_at_point("coordinator", "sealed")
+        with Client(cluster.config.path) as client:
+            open_round = client.get_head().round + 1
+        cluster.kill(leader, *cluster.get_names("worker"))
+        cluster.wait_until(lambda: cluster.head_round == open_round, f"round {open_round} is committed")
+        assert find_violations(cluster.collect_evidence()) == {}
