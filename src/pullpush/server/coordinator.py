@@ -1,18 +1,16 @@
-"""The coordinator: campaigns for leadership, and holds every worker's connection so that it can take over at once."""
+"""The coordinator: campaigns for leadership, and answers workers and the operator while it leads."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
 
-import msgspec
-from aiohttp import WSMsgType, web
+from aiohttp import web
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
-from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, race
-from pullpush.protocol.messages import JoinReply, RunStatus, WorkerReport
+from pullpush.protocol.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
+from pullpush.protocol.messages import JoinReply, RunStatus
 from pullpush.protocol.sources import ReplicaSource
 from pullpush.server.commit_log import LEASE_SECONDS, DeposedError
 from pullpush.server.leader import PAUSE_SECONDS, Leader
@@ -20,14 +18,13 @@ from pullpush.server.log_factory import open_commit_log
 from pullpush.server.peer_watch import PeerWatch
 from pullpush.server.recovery import RunState, recover_run
 from pullpush.server.replica_group import ReplicaGroup
-from pullpush.server.service import DECODING_ERRORS, Call, Service
+from pullpush.server.service import Call, Service
+from pullpush.server.subscriptions import Subscriptions
 
 CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
 MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
-_MAX_REPORT_BYTES = 1024
-_MIN_REPORT_SECONDS = 0.002
 
 _logger = logging.getLogger(__name__)
 
@@ -49,10 +46,7 @@ class Coordinator(Service):
         self._confirmed_at = -math.inf
         self._problem = "starting"
         self._failure: str | None = None
-        self._connected: set[int] = set()
-        self._subscriptions: dict[int, asyncio.Event] = {}
-        self._announcement_version = 0
-        self._announced = Signal()
+        self._subscriptions = Subscriptions(lambda: self._leader)
         self.add_route("subscribe", self._handle_subscribe, ["worker"])
         self.add_route("join", self._handle_join, ["worker"])
         self.add_route("status", self._handle_status, ["operator"])
@@ -78,7 +72,7 @@ class Coordinator(Service):
             self._is_elected, self._failure = False, None
             if self._leader:
                 self._leader = None
-                self._announce()
+                self._subscriptions.announce()
             await asyncio.sleep(CAMPAIGN_SECONDS)
 
     async def _renew_lease(self, epoch: int) -> None:
@@ -110,12 +104,9 @@ class Coordinator(Service):
     async def _lead(self, epoch: int) -> None:
         run = await self._recover(epoch)
         self._failure = None
-        self._leader = Leader(self, self._log, self._replicas, epoch, run, self._connected, self._announce)
+        connected, announce = self._subscriptions.connected, self._subscriptions.announce
+        self._leader = Leader(self, self._log, self._replicas, epoch, run, connected, announce)
         await self._leader.lead()
-
-    def _announce(self) -> None:
-        self._announcement_version += 1
-        self._announced.notify()
 
     def _get_leader(self) -> Leader:
         if self._leader is None:
@@ -139,48 +130,8 @@ class Coordinator(Service):
     def _authorize_worker(self, call: Call) -> int:
         return self.get_worker_index(call, self._leader.run.revoked if self._leader else ())
 
-    def _set_connected(self, worker: int, is_connected: bool) -> None:
-        (self._connected.add if is_connected else self._connected.discard)(worker)
-        if self._leader:
-            self._leader.changed.notify()
-
     async def _handle_subscribe(self, call: Call) -> web.WebSocketResponse:
-        """Streams announcements to a worker: nil while this coordinator does not lead."""
-        worker = self._authorize_worker(call)
-        websocket = await call.accept_websocket(_MAX_REPORT_BYTES)
-        if previous := self._subscriptions.get(worker):
-            previous.set()
-        superseded = self._subscriptions[worker] = asyncio.Event()
-
-        async def send_announcements() -> object:
-            while True:
-                version, leader = self._announcement_version, self._leader
-                await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.get_announcement(worker)))
-                if leader and worker in leader.run.revoked:
-                    return None
-                while version == self._announcement_version:
-                    await self._announced.wait()
-
-        async def receive_reports() -> object:
-            while (message := await websocket.receive()).type == WSMsgType.BINARY:
-                try:
-                    report = msgspec.msgpack.decode(message.data, type=WorkerReport)
-                except DECODING_ERRORS:
-                    break
-                if self._leader:
-                    self._leader.add_worker_report(worker, report)
-                await asyncio.sleep(_MIN_REPORT_SECONDS)  # A flood of reports must not starve the other workers.
-            return None
-
-        self._set_connected(worker, True)
-        try:
-            with contextlib.suppress(OSError):
-                await race(receive_reports(), send_announcements(), superseded.wait())
-        finally:
-            if self._subscriptions.get(worker) is superseded:
-                del self._subscriptions[worker]
-                self._set_connected(worker, False)
-        return websocket
+        return await self._subscriptions.serve_worker(self._authorize_worker(call), call)
 
     async def _handle_join(self, call: Call) -> JoinReply:
         self._authorize_worker(call)

@@ -1,0 +1,77 @@
+"""The workers' WebSockets to a coordinator. A standby holds them too, so that it can take over at once."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+import msgspec
+from aiohttp import WSMsgType, web
+
+from pullpush.protocol.concurrency import Signal, race
+from pullpush.protocol.messages import WorkerReport
+from pullpush.server.leader import Leader
+from pullpush.server.service import DECODING_ERRORS, Call
+
+_MAX_REPORT_BYTES = 1024
+_MIN_REPORT_SECONDS = 0.002
+
+
+class Subscriptions:
+    """One per worker: a new one ends the previous. `get_leader` returns None while this coordinator does not lead."""
+
+    def __init__(self, get_leader: Callable[[], Leader | None]) -> None:
+        self._get_leader = get_leader
+        self._superseded: dict[int, asyncio.Event] = {}
+        self.connected = self._superseded.keys()
+        """A live view of the subscribed workers."""
+        self._version = 0
+        self._announced = Signal()
+
+    def announce(self) -> None:
+        """Sends the current announcement to every worker: nil without a leader."""
+        self._version += 1
+        self._announced.notify()
+
+    async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
+        """Streams announcements and receives reports until the subscription ends."""
+        websocket = await call.accept_websocket(_MAX_REPORT_BYTES)
+        if previous := self._superseded.get(worker):
+            previous.set()
+        superseded = self._superseded[worker] = asyncio.Event()
+        self._notify_leader()
+        try:
+            with contextlib.suppress(OSError):
+                await race(
+                    self._receive_reports(worker, websocket),
+                    self._send_announcements(worker, websocket),
+                    superseded.wait(),
+                )
+        finally:
+            if self._superseded.get(worker) is superseded:
+                del self._superseded[worker]
+                self._notify_leader()
+        return websocket
+
+    def _notify_leader(self) -> None:
+        if leader := self._get_leader():
+            leader.changed.notify()
+
+    async def _send_announcements(self, worker: int, websocket: web.WebSocketResponse) -> object:
+        while True:
+            version, leader = self._version, self._get_leader()
+            await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.get_announcement(worker)))
+            if leader and worker in leader.run.revoked:
+                return None
+            while version == self._version:
+                await self._announced.wait()
+
+    async def _receive_reports(self, worker: int, websocket: web.WebSocketResponse) -> object:
+        while (message := await websocket.receive()).type == WSMsgType.BINARY:
+            try:
+                report = msgspec.msgpack.decode(message.data, type=WorkerReport)
+            except DECODING_ERRORS:
+                break
+            if leader := self._get_leader():
+                leader.add_worker_report(worker, report)
+            await asyncio.sleep(_MIN_REPORT_SECONDS)  # A flood of reports must not starve the other workers.
+        return None
