@@ -25,7 +25,8 @@ lint: $(INSTALLED)
 
 install: $(INSTALLED)
 
-# PyPI's Linux wheel of torch is the CUDA build, of several GB. pip takes the CPU build if one of its sources has it.
+# PyPI's Linux wheel of torch is the CUDA build, of several GB. pip takes the CPU build if one of its sources has it:
+# set PIP_EXTRA_INDEX_URL to PyTorch's CPU index for that.
 $(INSTALLED): pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet "$(TORCH)"

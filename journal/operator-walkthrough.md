@@ -66,3 +66,16 @@ Measured on two cores of a shared machine whose speed varied twofold; old and ne
 
 On an idle two-core virtual machine, `--help` takes 0.2 to 0.5 s and `status` and `log` 0.5 to 0.6 s. The aim of 0.3 s is
 missed: importing Typer, aiohttp and NumPy is nearly all of what remains.
+
+## A second walk-through
+
+| Found | Options | Built |
+|---|---|---|
+| Two nights with the same initial model in one host directory: the second exported the first's model | The authority's public key as the run's identity; but replacing the certificates replaces that key too | A random `run.id` in each server bundle, copied into the data directory |
+| After an edit of the script, `run` printed the old run's model and exited with 0 | A hash in the directory's name would restart a run after every bug fix | An unfinished run resumes; a finished one is refused |
+| `export -o cluster.toml` and `report -o model.safetensors` replaced those files | A `--force` option would break repeated exports | Each replaces only its own kind of file |
+| After a missed deadline, `workers` waited until `stop` | Exiting at `finish_by` would trust the worker host's clock, and cut off a script's work after its loop | It exits after two readings of the same open head, five minutes apart |
+
+`status` takes about half a second of CPU time on a loaded machine, nearly all in imports: aiohttp 0.2 s, Typer with
+pydantic 0.2 s and NumPy 0.08 s. Collections during the imports are 0.06 s. A higher threshold would save that, but would
+let `verify` keep large buffers in cycles, so it was not kept.

@@ -32,7 +32,8 @@ the rates of ordinary training; the tests compare seven of them for equality.
   The replacement is in a subclass instead. Watching `last_epoch` fails for `ChainedScheduler`, which has none.
 - A worker that diverged repeats its round, so the position can go back. The scheduler's state is copied at each round's start.
 - A script that deletes its `scheduler.step()` but keeps a length in steps would sit at its first rates. A length of
-  exactly `rounds * local_steps` therefore means steps. Any other wrong length is not detected.
+  exactly `rounds * local_steps` therefore means steps. A cosine or one-cycle length that is too short is refused; no other
+  wrong length is detected.
 
 ## The optimizer's state after a refusal
 

@@ -1,6 +1,6 @@
 """The files that a run leaves in its output directory."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +52,12 @@ def summarize_history(history: History) -> dict[str, Any]:
     }
 
 
+def write_rounds_file(output_directory: Path, records: Iterable[Record]) -> None:
+    """Writes rounds.jsonl."""
+    lines = [msgspec.json.encode(describe_record(record)) + b"\n" for record in records]
+    write_durably(output_directory / "rounds.jsonl", lines)
+
+
 def write_run_outputs(client: Client, output_directory: Path, extra: Mapping[str, Any]) -> dict[str, Any]:
     """Writes model.safetensors, rounds.jsonl and summary.json for the newest commit, and returns the summary.
 
@@ -60,8 +66,7 @@ def write_run_outputs(client: Client, output_directory: Path, extra: Mapping[str
     files = RunFiles.locate(client.config.path if client.config else output_directory)
     history = History.read(client, files.load_worker_sites())
     head = client.export(output_directory / "model.safetensors", history.records[-1].round)
-    lines = [msgspec.json.encode(describe_record(record)) + b"\n" for record in history.rounds]
-    write_durably(output_directory / "rounds.jsonl", lines)
+    write_rounds_file(output_directory, history.rounds)
     summary = summarize_history(history)
     for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}

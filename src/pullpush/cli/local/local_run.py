@@ -10,13 +10,12 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.monitor import RunMonitor, print_message
-from pullpush.cli.inspection.summary import describe_record, write_run_outputs
+from pullpush.cli.inspection.summary import write_rounds_file, write_run_outputs
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
 from pullpush.cli.launch.topology import get_worker_name
@@ -25,7 +24,6 @@ from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
-from pullpush.protocol.files import write_durably
 from pullpush.protocol.store import Store
 
 _LOCK_FILE_NAME = "launch.lock"
@@ -129,8 +127,7 @@ class LocalRun:
             return self._supervise(workers, extra)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config.path, timeout_seconds=5) as client:
-                lines = msgspec.json.Encoder().encode_lines(list(map(describe_record, client.get_records(1))))
-                write_durably(self.config.resolve_path("rounds.jsonl"), [lines])
+                write_rounds_file(self.config.path.parent, client.get_records(1))
             raise
         except KeyboardInterrupt:
             print_message("Stopping; the same command resumes the run")
