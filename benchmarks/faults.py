@@ -3,10 +3,11 @@
 Each seed is one run in network namespaces of its own. Prints the violations and the time that each kind of fault added.
 """
 
+import functools
 import json
 import math
-import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -19,7 +20,7 @@ import typer
 
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
-from tests.faults.cluster import SITES, FaultCluster, StallError
+from tests.faults.cluster import SITES, FaultCluster, StallError, set_benchmark_environment
 from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from tests.faults.history import Answered, Crashed, Fault
 from tests.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
@@ -28,22 +29,20 @@ from tests.faults.round_times import format_distributions, get_added_seconds
 
 FAULTS_PER_SEED = 40
 HOSTILE_FAULTS_PER_SEED = 3
-"""These follow the others."""
-OVERLAP_PROBABILITY = 0.25
 LONG_FAULT_PROBABILITY = 0.1
 LONG_FAULT_SECONDS = 17
 """Beyond the timeouts of TCP and of the WebSockets, and more than one snapshot interval."""
 
 
-def plan_faults(seed, pattern):
+def plan_faults(seed, pattern, overlap_probability):
     """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
     hostile = [] if pattern else [name for name in KINDS if name.startswith(HOSTILE_PREFIX)]
-    generator, names = random.Random(seed), [name for name in KINDS if pattern in name and name not in hostile]
+    generator, names = random.Random(seed), [name for name in KINDS if re.search(pattern, name) and name not in hostile]
     random.Random(0).shuffle(names)
     overlapping = [name for name, kind in KINDS.items() if kind.can_overlap]
     groups, index = [], seed * (FAULTS_PER_SEED // 2)
     while (remaining := FAULTS_PER_SEED - sum(map(len, groups))) > 0:
-        if remaining > 3 and generator.random() < OVERLAP_PROBABILITY:
+        if remaining > 3 and generator.random() < overlap_probability:
             first = generator.choice(names)
             groups.append([first, *generator.sample([each for each in overlapping if each != first], 3)])
         else:
@@ -52,14 +51,14 @@ def plan_faults(seed, pattern):
     return generator.sample(groups, len(groups)) + [[name] for name in last_names]
 
 
-def run_seed(directory, seed, pattern, parameter_count):
-    """Writes result.json. The directory keeps its logs, histories and disks only if there was a violation."""
+def run_seed(directory, seed, plan, parameter_count):
+    """Writes result.json. The directory keeps the logs and histories, and the disks only if there was a violation."""
     generator, network = random.Random(seed), Network(SITES)
     with FaultCluster(directory, network=network, parameter_count=parameter_count) as cluster:
         group = ["start"]
         try:
             cluster.start_all()
-            for group in plan_faults(seed, pattern):
+            for group in plan:
                 print(f"{time.time():.3f} round {cluster.head_round}: {group}", flush=True)
                 if len(group) == 1:
                     extra_seconds = LONG_FAULT_SECONDS * (generator.random() < LONG_FAULT_PROBABILITY)
@@ -87,36 +86,39 @@ def run_seed(directory, seed, pattern, parameter_count):
     (directory / "result.json").write_text(json.dumps(result))
 
 
+def run_in_namespace(output_directory, seed):
+    """Repeats this command for one seed in a new network namespace, and returns its result."""
+    directory = output_directory / f"seed-{seed}"
+    shutil.rmtree(directory, ignore_errors=True)
+    command = [*NAMESPACE_COMMAND, sys.executable, "-m", "benchmarks.faults", *sys.argv[1:], f"--seed={seed}"]
+    with directory.with_suffix(".log").open("w") as log:
+        subprocess.run(command, stdout=log, stderr=log, check=False)
+    path = directory / "result.json"
+    result = json.loads(path.read_text()) if path.exists() else {"violations": {"harness": [f"see {log.name}"]}}
+    print(f"seed {seed}: {result.get('fault_count', 0)} faults", flush=True)
+    for name, messages in result["violations"].items():
+        print(f"  {name}: {len(messages)} violations", *messages[:3], sep="\n    ", flush=True)
+    return result
+
+
 def main(
     fault_count: int = 1000,
     first_seed: int = 0,
     job_count: int = 4,
-    kind: str = typer.Option("", help="Only kinds of fault whose name contains this."),
-    parameter_count: int = typer.Option(2**19, help="The default gives one slice per site."),
+    kind: str = typer.Option("", help="Only kinds of fault whose name matches this regular expression."),
+    overlap_probability: float = typer.Option(0.25, help="That the next four faults are injected together."),
+    parameter_count: int = typer.Option(1_200_000, help="The default gives each site a slice of three segments."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
     if seed is not None:
-        return run_seed(output_directory.absolute() / f"seed-{seed}", seed, kind, parameter_count)
-    environment = os.environ | {"OMP_NUM_THREADS": "1"}
-    environment["PATH"] += os.pathsep + str(Path(__file__).parent.parent / ".tools/etcd/usr/bin")
+        plan = plan_faults(seed, kind, overlap_probability)
+        return run_seed(output_directory.absolute() / f"seed-{seed}", seed, plan, parameter_count)
+    set_benchmark_environment()
     output_directory.mkdir(parents=True, exist_ok=True)
-
-    def run_in_namespace(each):
-        shutil.rmtree(output_directory / f"seed-{each}", ignore_errors=True)
-        command = [*NAMESPACE_COMMAND, sys.executable, "-m", "benchmarks.faults", *sys.argv[1:], f"--seed={each}"]
-        with (output_directory / f"seed-{each}.log").open("w") as log:
-            subprocess.run(command, env=environment, stdout=log, stderr=log, check=False)
-        path = output_directory / f"seed-{each}" / "result.json"
-        result = json.loads(path.read_text()) if path.exists() else {"violations": {"harness": [f"see {log.name}"]}}
-        print(f"seed {each}: {result.get('fault_count', 0)} faults", flush=True)
-        for name, messages in result["violations"].items():
-            print(f"  {name}: {len(messages)} violations", *messages[:3], sep="\n    ", flush=True)
-        return result
-
     with ThreadPoolExecutor(job_count) as pool:
         seeds = range(first_seed, first_seed + math.ceil(fault_count / FAULTS_PER_SEED))
-        results = list(pool.map(run_in_namespace, seeds))
+        results = list(pool.map(functools.partial(run_in_namespace, output_directory), seeds))
     raise typer.Exit(bool(print_totals(results)))
 
 

@@ -6,7 +6,6 @@ connections to every server are left open without a handshake. The servers are t
 
 import contextlib
 import json
-import os
 import random
 import shutil
 import socket
@@ -19,7 +18,7 @@ import typer
 
 from pullpush.cli.launch.topology import create_server_process
 from tests.faults.checker import find_violations
-from tests.faults.cluster import FaultCluster
+from tests.faults.cluster import FaultCluster, set_benchmark_environment
 from tests.faults.instruments import POINTS
 from tests.faults.proxy import Proxy
 
@@ -58,8 +57,7 @@ def run_with_churn(cluster, round_count):
 
 def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_directory: Path = Path("runs/soak")):
     """Compares the medians of the second tenth of the rounds with those of the last tenth. Exits 1 on growth."""
-    os.environ["OMP_NUM_THREADS"] = "1"
-    os.environ["PATH"] += os.pathsep + str(Path(__file__).parent.parent / ".tools/etcd/usr/bin")
+    set_benchmark_environment()
     shutil.rmtree(output_directory, ignore_errors=True)
     with FaultCluster(output_directory.absolute(), parameter_count=parameter_count) as cluster:
         for name in cluster.config.servers:

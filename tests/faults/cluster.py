@@ -1,9 +1,12 @@
 """A recorded cluster on real etcd, in four sites, whose processes and disks a test can break."""
 
 import itertools
+import os
+import re
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psutil
 
@@ -25,10 +28,18 @@ from tests.faults.instruments import drop_unsynced_writes
 SITES = ("a", "b", "c", "d")
 READER_SITES = ("a", "c", "d")
 TIMEOUT_SECONDS = 90.0
+_MASKED_ERROR = re.compile(r"(Traceback \(most recent call last\)|downloads the whole state again).{0,2000}", re.DOTALL)
+"""An unhandled exception, or a wrong download, from which a process recovered."""
 
 
 class StallError(AssertionError):
     """An expected condition did not come about within TIMEOUT_SECONDS."""
+
+
+def set_benchmark_environment():
+    """Gives child processes one thread each, and the etcd that `make etcd` installs."""
+    os.environ["OMP_NUM_THREADS"] = "1"
+    os.environ["PATH"] += os.pathsep + str(Path(__file__).parents[2] / ".tools/etcd/usr/bin")
 
 
 class FaultCluster:
@@ -288,9 +299,12 @@ class FaultCluster:
         self.wait_until(lambda: not get_absent_workers(), "every worker contributes")
 
     def collect_evidence(self):
-        """Kills every process, and returns the history and what the disks hold."""
+        """Kills every process, and returns the history, with the errors in the logs, and what the disks hold."""
         self.poll()
         self.kill(*self.processes)
+        for path in self.config.resolve_path("logs").iterdir():
+            if match := _MASKED_ERROR.search(path.read_text(errors="replace")):
+                self.recorder.record(Crashed(error=f"{path.name}: {match[0]}"))
         self.poll()
         directories = map(self.config.get_data_directory, self.get_names("replica"))
         disks = [summarize_disk(directory, self.config.worker_count) for directory in directories]

@@ -1,14 +1,19 @@
 """The quick, seeded part of the fault suite. benchmarks/faults.py is the long part, and adds partitions."""
 
+import asyncio
 import random
 
+import msgspec
 import pytest
 
 from pullpush import Client
+from pullpush.protocol.messages import ContributionHeader
+from pullpush.protocol.model_state import Slicing
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
 from tests.faults.cluster import FaultCluster
 from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
+from tests.faults.hostile import open_request, read_reply
 from tests.faults.injector import inject_fault, inject_overlapping_faults
 
 PLANS = {
@@ -94,3 +99,18 @@ def test_new_leader_commits_the_open_round_without_another_upload(tmp_path):
         cluster.kill(leader, *cluster.get_names("worker"))
         cluster.wait_until(lambda: cluster.head_round == open_round, f"round {open_round} is committed")
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_slice_sent_to_another_site_is_refused(tmp_path):
+    async def upload(*arguments):
+        async with open_request(*arguments) as (reader, _):
+            return await read_reply(reader)
+
+    with FaultCluster(tmp_path) as cluster, Client(cluster.config.path, timeout_seconds=90) as client:
+        cluster.start(*cluster.get_names("etcd", "replica", "aggregator", "coordinator", "reader"))
+        cluster.get_leader()
+        manifest, parent_hash = client.get_manifest(), client.get_head().commit.model_hash
+        fields = {"round": 1, "nonce": "a", "steps": 10, "train_seconds": 1, "projected_seconds": 1}
+        header = msgspec.json.encode(ContributionHeader(run_id=manifest.run_id, parent_hash=parent_hash, **fields))
+        size = Slicing(manifest).get_payload_size(0, cluster.config.algorithm.upload_bits)
+        assert asyncio.run(upload(cluster.config, 0, "aggregator-1", "/contribute/0", size, header)) == "misrouted"

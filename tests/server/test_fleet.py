@@ -1,6 +1,8 @@
 """Which workers a round waits for."""
 
 from pullpush.server.fleet import Fleet
+from tests.server.builders import create_config
+from tests.server.test_round_state import decide, deliver, open_round
 
 
 def test_worker_that_missed_two_rounds_is_expected_only_in_every_16th_until_it_delivers():
@@ -10,3 +12,10 @@ def test_worker_that_missed_two_rounds_is_expected_only_in_every_16th_until_it_d
             expected_rounds.append(round_number)
         fleet.close_round(round_number, {0, 1} if round_number >= 40 else {0}, 1.0)
     assert expected_rounds == [1, 2, 16, 32, 41, 42]
+
+
+def test_round_1_waits_10_seconds_after_its_quorum_for_workers_that_are_starting():
+    state, connected = open_round(create_config(), number=1, deadline=1.0), set(range(15))
+    deliver(state, connected, 2)
+    assert not decide(state, 11.9, connected).should_seal
+    assert decide(state, 12, connected).should_seal
