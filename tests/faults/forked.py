@@ -73,6 +73,8 @@ def _exit_with_parent():
 
 
 def _run_process(launch, control):
+    # When the launching shell exits, the kernel sends SIGHUP and SIGCONT to the stopped members of its job's group.
+    os.setpgid(0, 0)
     if launch.namespace_path:
         with open(launch.namespace_path) as namespace:
             assert ctypes.CDLL(None).setns(namespace.fileno(), _CLONE_NEWNET) == 0
