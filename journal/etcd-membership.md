@@ -48,6 +48,26 @@ third member cannot stand in. And a member that starts while the others have no 
 votes with whatever disk it has. A rolled-back log is then caught by the new leader, which compares etcd's head with the
 replicas' records.
 
+## Can the remaining vote be prevented?
+
+A member that starts from its disk while the others have no quorum can elect a leader that lacks a committed entry.
+
+By itself that breaks neither P1 nor P2. A round is exposed only once a majority of replicas hold its record, a replica
+holds one record per round, and it gives one up only when a majority hold another. The log orders leaders, but the replicas
+alone decide what was exposed. The fault kind "old disk on every etcd" tests a complete rollback. Going through this argument
+did find three defects in the handling of the orphans that a rollback leaves; see dependency-review.md.
+
+It matters together with a replica's old disk, for example a whole machine restored from a snapshot. If the other holder of
+the newest round is unreachable and the third site missed that round, the two reachable sites agree on an older head. Readers
+then get it. A second model for the round also needs Q workers that never saw the first, since the others refuse to go back.
+
+| Option | Verdict |
+|---|---|
+| Detect the rollback locally | Any marker is rolled back with the disk. |
+| Ask the surviving member | It missed the round, so it sees exactly what it would after an ordinary reboot. |
+| Start from the disk only when every member is reachable | Safe. But with one site down, any reboot in a second site stalls the run until an operator acts, and so does a power loss from which one site does not return. |
+| Start from the disk | Kept. A majority of intact disks resumes by itself, and docs/guarantees.md states the exception. |
+
 ## A majority of disks lost
 
 Nothing automatic is safe, because a lost majority looks like a partition. Two ways for the operator to decide:
@@ -66,5 +86,5 @@ Measured on one machine, once: a cluster of one grew to three voters 0.5 s after
 - Peers' certificates are verified, but not against their source addresses, which differ behind NAT.
 - `--log-level=error`: at `warn`, rejected probes and slow-request notices drowned the other servers' lines.
 
-Only etcd 3.4.23 was tested.
+etcd 3.4.16, 3.4.23 and 3.5.16 were tested.
 `tests/cli/test_etcd_member.py` covers each kind of disk and the reset.

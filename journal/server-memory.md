@@ -22,6 +22,9 @@ being touched for the first time, since the live heap (22 MB) exceeds the reside
 Logging only a hash of the record would flatten it, but the replicas would have to store the record before the
 compare-and-swap, which is one more round trip between sites in every round.
 
+The growth is bounded. With 21,000 commits of about 1 KB and no other load, a 3.4.23 member had 13 to 15 MiB at commit 150, 16
+to 18 at 950, and 31 to 37 from 9,000 on; 3.5.16 had about 6 MiB more throughout (measured on one machine, once).
+
 ## Python servers
 
 | Experiment, one server each | Result, in MiB |
