@@ -16,7 +16,6 @@ has a test in `tests/pytorch/` that failed before it. Everything ran on CPU.
 | A loop may step several times per batch | With 3 steps per batch and H = 10, every contribution claimed 12 steps and was refused; the run hung | The claim is capped at H. Scheduler calls are compared with the batch's steps |
 | `step` is wrapped once per class that has had an instance, so `super().step()` can run the hooks twice | Half the steps per round, each with twice the drift correction | A pre-hook arms the post-hook, which fires once |
 | `parameter.data = ...` (SAM, `vector_to_parameters`, weight clipping) replaces the storage | The drift correction went to a detached alias of the old storage | It is added to the parameter itself |
-| Dynamo traces the hooks of a compiled `step` | A recompilation for each value of `step_count` | The post-hook is excluded from compilation |
 | `add_param_group` works at any time | A later parameter outside the model was trained and never averaged | Checked in every round |
 | `get_extra_state` and state-dict hooks may return a temporary tensor | It was averaged, and the result was copied into the temporary | Refused |
 | safetensors writes its metadata in hash order | 10 saves of one model gave 7 different files | Exports are identical; `tests/protocol/test_model_file.py` |
@@ -33,6 +32,7 @@ until the round catches up.
 | foreach and fused optimizers, AMSGrad, Adagrad, L-BFGS, closures | One worker equals ordinary training. Adagrad builds its state in the constructor, which the reset after divergence restores |
 | Composite schedulers | `SequentialLR` and `ChainedScheduler` step their children directly, so replacing the outer `step` is enough |
 | `torch.compile(model)` | `_orig_mod` gives the original names, and a compiled graph sees the copies made in place |
+| `torch.compile(optimizer.step)` | Every step is counted. The guess was one recompilation per value of `step_count`; there is at most one in 160 steps, so the hooks need no exclusion |
 | DataLoader | Forked, persistent and spawned workers run |
 | Tied and frozen parameters, channels-last, parametrizations | They survive a round and load with `strict=True` |
 | All together | A compiled CNN with spectral and weight norm, bfloat16 autocast, fused AdamW, warm-up and cosine, checkpoints and a crash: both workers logged the same rate in every round |

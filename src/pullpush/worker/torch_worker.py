@@ -113,7 +113,6 @@ class Worker:
     def _begin_step(self, *arguments: object) -> None:
         self._is_stepping = True
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]  # A compiled step would recompile for each step_count.
     def _record_step(self, optimizer: torch.optim.Optimizer, *arguments: object) -> None:
         # The hooks can run twice for an optimizer that calls `super().step()`.
         is_stepping, self._is_stepping = self._is_stepping, False
