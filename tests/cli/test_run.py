@@ -146,6 +146,8 @@ def test_warm_start_from_a_plain_file_and_after_a_failed_start(tmp_path):
     run_pullpush(*arguments)
     with Client(directory / "cluster.toml") as client:
         np.testing.assert_array_equal(client.get_model(0)["weight"], np.full(300, 0.25, np.float32), strict=True)
+    shutil.copy(directory / "model.safetensors", path)
+    assert f"earlier version of {path}" in run_pullpush(*arguments, expected_code=2).stderr
 
 
 @pytest.mark.parametrize(

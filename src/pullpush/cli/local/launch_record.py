@@ -1,7 +1,7 @@
 """launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from datetime import datetime, time, timedelta
 from os.path import isfile
 from pathlib import Path
@@ -24,8 +24,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     started_at: float
     finish_by: str | None
     """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
-    script_hashes: dict[str, str] = {}
-    """Of the Python files in the training command, as of the last launch that trained."""
+    input_hashes: dict[str, str] = {}
+    """From `compute_input_hashes`, as of the last launch that trained."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":
@@ -50,9 +50,10 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
                 )
 
 
-def compute_script_hashes(command: Sequence[str]) -> dict[str, str]:
-    """Returns the hash of each Python file that `command` names."""
-    return {word: compute_hash(Path(word).read_bytes()) for word in command if word.endswith(".py") and isfile(word)}
+def compute_input_hashes(options: Mapping[str, Any]) -> dict[str, str]:
+    """Returns the hash of `--initial-model` and of each Python file that the training command names."""
+    paths = [options["--initial-model"], *(word for word in options.get("command", []) if word.endswith(".py"))]
+    return {path: compute_hash(Path(path).read_bytes()) for path in paths if path and isfile(path)}
 
 
 def get_default_directory(command_name: str, options: Mapping[str, Any]) -> Path:

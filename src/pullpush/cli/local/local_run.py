@@ -19,7 +19,7 @@ from pullpush.cli.inspection.summary import write_rounds_file, write_run_outputs
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
 from pullpush.cli.launch.topology import get_worker_name
-from pullpush.cli.local.launch_record import LaunchRecord, compute_script_hashes, get_default_directory, parse_finish_by
+from pullpush.cli.local.launch_record import LaunchRecord, compute_input_hashes, get_default_directory, parse_finish_by
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings
@@ -109,17 +109,15 @@ class LocalRun:
 
         `workers` is one process per worker, or a single one that runs them all.
         """
-        script_hashes = compute_script_hashes(self._record.options.get("command", []))
+        input_hashes = compute_input_hashes(self._record.options)
         if self._has_stored_final_round():
             advice = "for a new one, choose another --output-directory"
-            if changed := [
-                name for name in script_hashes if script_hashes[name] != self._record.script_hashes.get(name)
-            ]:
+            if changed := [name for name in input_hashes if input_hashes[name] != self._record.input_hashes.get(name)]:
                 raise ConfigError(f"this run finished with an earlier version of {changed[0]}; {advice}")
             print_message(f"This run finished earlier; {advice}")
             workers = []
         else:
-            replace(self._record, script_hashes=script_hashes).save(self.config.path.parent)
+            replace(self._record, input_hashes=input_hashes).save(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             for process in workers:
