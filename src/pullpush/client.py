@@ -13,7 +13,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config
-from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS, LoopThread, gather_all, start_task
 from pullpush.protocol.credentials import OPERATOR
 from pullpush.protocol.head import read_live_head, read_stored_head
@@ -216,8 +216,11 @@ class Client:
         return self._thread.run(self._replicas.read_statuses())
 
     def revoke(self, worker_index: int) -> None:
-        """Refuses a worker's connections and contributions for the rest of the run."""
-        self._retry(lambda: self._call_leader("/revoke", worker_index, bool), refresh=False)
+        """Refuses a worker for the rest of the run. Raises ConfigError if fewer than the quorum would remain."""
+        try:
+            self._retry(lambda: self._call_leader("/revoke", worker_index, bool), refresh=False)
+        except RefusedError as error:
+            raise ConfigError(f"worker {worker_index} was not revoked: {error.detail}") from None
 
     async def _connect(self) -> None:
         if config := self.config:

@@ -188,6 +188,16 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
         assert contribute(config, header, create_payload()) == "revoked"
 
 
+def test_revocation_that_would_leave_no_quorum_is_refused(tmp_path):
+    with start_cluster(tmp_path) as (config, client, _):
+        revoked = list(range(config.quorum, config.worker_count))
+        for worker in (*revoked, revoked[0]):
+            client.revoke(worker)
+        with pytest.raises(pullpush.ConfigError, match="fewer than the quorum"):
+            client.revoke(0)
+        assert client.get_status().revoked == revoked
+
+
 def test_header_that_is_not_text_is_refused(idle_run):
     async def send():
         async with open_request(idle_run[0], HOSTILE.name, AGGREGATOR, "/contribute/0", header=b"\xff") as streams:

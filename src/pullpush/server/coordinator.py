@@ -166,5 +166,9 @@ class Coordinator(Service):
             raise RefusedError(
                 "unknown-worker", f"worker indices are 0 to {self.config.worker_count - 1}, not {worker}"
             )
+        if (remaining_count := self.config.worker_count - len(leader.run.revoked | {worker})) < self.config.quorum:
+            raise RefusedError(
+                "quorum", f"{remaining_count} workers would remain, fewer than the quorum of {self.config.quorum}"
+            )
         await leader.revoke(worker)
         return True
