@@ -27,14 +27,17 @@ SILENT_CONNECTIONS_PER_SERVER = 3
 
 
 def measure_process(process):
-    """Returns MiB of resident memory that no file backs, and the descriptor count. For etcd, those of the child."""
+    """Returns MiB of resident memory that no file backs, the descriptor count and the socket count.
+
+    For etcd, they are those of the child.
+    """
     measured = (psutil.Process(process.pid).children() or [psutil.Process(process.pid)])[0]
     memory = measured.memory_info()
-    return (memory.rss - memory.shared) / 2**20, measured.num_fds()
+    return (memory.rss - memory.shared) / 2**20, measured.num_fds(), len(measured.net_connections())
 
 
 def run_with_churn(cluster, round_count):
-    """Returns (round, MiB, descriptors) samples by server."""
+    """Returns (round, MiB, descriptors, sockets) samples by server."""
     generator, samples = random.Random(0), defaultdict(list)
     servers = cluster.config.servers
     connections = deque()
@@ -55,8 +58,22 @@ def run_with_churn(cluster, round_count):
     return samples
 
 
+def print_growth(samples, round_count):
+    """Compares the medians of the second tenth of the rounds with those of the last tenth. Returns who grew."""
+    print("| Server | MiB | Descriptors | Of these, sockets |\n|---|--:|--:|--:|")
+    grown = []
+    for name, rows in samples.items():
+        windows = [[row for row in rows if first <= row[0] / round_count < first + 0.1] for first in (0.1, 0.9)]
+        pairs = [[statistics.median(row[column] for row in window) for window in windows] for column in (1, 2, 3)]
+        cells = (f"{warm:.0f} to {final:.0f} ({final / warm - 1:+.1%})" for warm, final in pairs)
+        print(f"| {name} |", " | ".join(cells), "|")
+        if any(final > (1 + MAX_GROWTH) * warm for warm, final in pairs[:2]):
+            grown.append(name)
+    return grown
+
+
 def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_directory: Path = Path("runs/soak")):
-    """Compares the medians of the second tenth of the rounds with those of the last tenth. Exits 1 on growth."""
+    """Exits with 1 on a violation, or if a server's memory or descriptor count grew by more than 10%."""
     set_benchmark_environment()
     shutil.rmtree(output_directory, ignore_errors=True)
     with FaultCluster(output_directory.absolute(), parameter_count=parameter_count) as cluster:
@@ -71,14 +88,8 @@ def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_direc
             violations = find_violations(cluster.collect_evidence())
     shutil.rmtree(output_directory / "data")
     (output_directory / "samples.json").write_text(json.dumps(samples))
-    print("| Server | Warm MiB | Final MiB | Warm descriptors | Final descriptors |\n|---|--:|--:|--:|--:|")
-    grown = []
-    for name, rows in samples.items():
-        windows = [[row for row in rows if first <= row[0] / round_count < first + 0.1] for first in (0.1, 0.9)]
-        pairs = [[statistics.median(row[column] for row in window) for window in windows] for column in (1, 2)]
-        print(f"| {name} |", " | ".join(f"{value:.0f}" for pair in pairs for value in pair), "|")
-        grown += [name] * any(final > (1 + MAX_GROWTH) * warm for warm, final in pairs)
-    print(f"{len(rows)} workers killed, {proxy.cut_count} connections cut; violations: {violations or 'none'}")
+    grown, kill_count = print_growth(samples, round_count), len(samples["replica-0"])
+    print(f"{kill_count} workers killed, {proxy.cut_count} connections cut; violations: {violations or 'none'}")
     print(f"grew by more than {MAX_GROWTH:.0%}: {', '.join(grown) or 'none'}")
     raise typer.Exit(bool(grown or violations))
 
