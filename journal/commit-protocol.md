@@ -51,6 +51,7 @@ All were found by the history checker or by a code review, not by the author.
   its child on a majority, and reads stopped replicas from the directories that hold the head.
 - **A leader may answer `/join` from memory.** A deposed one gave a restarted worker, which has no high-water mark, round 3
   after round 7. It now reads the leader key first. Renewing the lease would not do, since the successor revokes it later.
+  `/revoke` reads it after its write, or a deposed leader would confirm a revocation that its successor never loads.
 - **Queueing calls per replica keeps a slow one in step.** It made a convoy: each late `/prepare` waited 3 s for a
   candidate that was gone, which made the next one late. One replica stayed off the fast path for 165 rounds.
 - **Catch-up is bound by bandwidth.** With a small model it was one round trip between sites per round. It now reads 16

@@ -21,6 +21,7 @@ from pullpush.protocol.credentials import Identity, create_credentials, create_t
 from pullpush.protocol.messages import ContributionHeader
 from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, VERSION_HEADER, Transport
+from pullpush.server.sqlite_log import SqliteLog
 from tests.faults.hostile import open_request, read_reply
 
 TENSORS = {"weight": np.zeros(512, np.float32), "count": np.zeros(1, np.int64)}
@@ -196,6 +197,23 @@ def test_revocation_that_would_leave_no_quorum_is_refused(tmp_path):
         with pytest.raises(pullpush.ConfigError, match="fewer than the quorum"):
             client.revoke(0)
         assert client.get_status().revoked == revoked
+
+
+def test_deposed_leader_confirms_no_revocation(tmp_path):
+    """Its successor may already have read the revoked workers."""
+    with start_cluster(tmp_path) as (config, _, _), pullpush.Client(config.path, timeout_seconds=0) as client:
+        client.get_status()
+        log = SqliteLog(config.resolve_path(config.run.data_directory, "log.sqlite"))
+
+        async def revoke_after_takeover():
+            epoch = await log.acquire_leadership("successor", {"coordinator-0"})
+            revocation = asyncio.create_task(asyncio.to_thread(client.revoke, 3))
+            while not (await asyncio.wait([revocation], timeout=0.1))[0]:
+                await log.renew_leadership(epoch)
+            await revocation
+
+        with pytest.raises(pullpush.UnavailableError):
+            asyncio.run(revoke_after_takeover())
 
 
 def test_header_that_is_not_text_is_refused(idle_run):

@@ -171,4 +171,6 @@ class Coordinator(Service):
                 "quorum", f"{remaining_count} workers would remain, fewer than the quorum of {self.config.quorum}"
             )
         await leader.revoke(worker)
+        if not await self._log.is_leading(leader.get_announcement().epoch):
+            raise UnavailableError("a successor leads, and may have read the revoked workers before this revocation")
         return True
