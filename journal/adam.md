@@ -43,5 +43,5 @@ A three-layer vision transformer on Fashion-MNIST, in one process with no skew, 
 
 So it costs 0.7 there and gains 6 under skew. Skew is what the product is for, so it is the default, with a setting.
 
-An element whose gradient is far above its tensor's mean, such as a row of an embedding, raises its own moment before
-the step is taken. Its step is thus bounded as Adam's is after a rare gradient (reasoned; no language model was run).
+We reasoned that a rarely used row of an embedding would keep Adam's bound on its step. That was wrong: steps reach 92 times
+the rate, though with no consistent loss of accuracy. See [pytorch-review.md](pytorch-review.md).
