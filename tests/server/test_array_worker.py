@@ -1,0 +1,35 @@
+"""Arguments of `ArrayWorker` that would otherwise stall a run."""
+
+import numpy as np
+import pytest
+
+import pullpush
+from pullpush.cli.local.local_cluster import LocalCluster
+from pullpush.config import RunSettings
+from pullpush.errors import ConfigError
+from pullpush.worker.array_worker import WORKER_INDEX_VARIABLE
+
+TENSORS = {"weight": np.zeros(512, np.float32)}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=1, local_steps=10), worker_count=1) as cluster:
+        pullpush.save_model(cluster.initial_model_path, TENSORS)
+        yield cluster
+
+
+def test_steps_beyond_local_steps_count_as_local_steps(cluster):
+    cluster.start()
+    with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+        worker.begin_round()
+        worker.parameters += 1
+        assert worker.finish_round(12, 1.0).is_included
+    with pullpush.Client(cluster.config.path) as client:
+        assert [each.steps for each in client.get_head().sealed] == [10]
+
+
+def test_index_that_differs_from_the_launchers_is_refused(cluster, monkeypatch):
+    monkeypatch.setenv(WORKER_INDEX_VARIABLE, "3")
+    with pytest.raises(ConfigError, match=f"`index` is 0, but {WORKER_INDEX_VARIABLE} is 3"):
+        pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0)
