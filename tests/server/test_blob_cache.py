@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import msgspec
 import numpy as np
+import pytest
 
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
@@ -30,57 +31,76 @@ class StubTransport:
 
     @contextlib.asynccontextmanager
     async def request(self, name, path, idle_seconds):
+        content = CONTENT + path.encode()
+
         async def iterate_body():
-            yield CONTENT[:1000]
+            yield content[:1000]
             await asyncio.sleep(0)
             if name in self.broken:
                 raise UnavailableError(f"{name} is unreachable")
-            yield CONTENT[1000:]
+            yield content[1000:]
 
         self.requests.append(name)
-        yield SimpleNamespace(content=SimpleNamespace(iter_any=iterate_body))
+        yield SimpleNamespace(content_length=len(content), content=SimpleNamespace(iter_any=iterate_body))
 
     async def fetch(self, name, path, body, idle_seconds):
-        return np.frombuffer(CONTENT, np.uint8)
+        return np.frombuffer(CONTENT + path.encode(), np.uint8)
 
 
 async def read_all(blob):
     return b"".join([chunk async for chunk in iterate_chunks(blob)])
 
 
-async def read_concurrently(transport, reader_count):
-    cache = BlobCache(transport, "a")
-    blobs = await asyncio.gather(*(cache.open_blob("/snapshot") for _ in range(reader_count)))
-    return await asyncio.gather(*map(read_all, blobs))
+def read_concurrently(transport, paths):
+    """Opens all blobs before it reads the first, and checks their contents."""
+
+    async def run():
+        cache = BlobCache(transport, "a")
+        return await asyncio.gather(*map(read_all, await asyncio.gather(*map(cache.open_blob, paths))))
+
+    assert asyncio.run(run()) == [CONTENT + path.encode() for path in paths]
 
 
-def test_concurrent_readers_share_one_download():
+def test_concurrent_readers_share_one_download_of_each_blob():
     transport = StubTransport()
-    assert asyncio.run(read_concurrently(transport, 5)) == [CONTENT] * 5
-    assert transport.requests == ["replica-0"]
+    read_concurrently(transport, ["/first", "/second"] * 3)
+    assert transport.requests == ["replica-0"] * 2
 
 
 def test_interrupted_download_restarts_at_the_next_replica():
     transport = StubTransport(broken=["replica-0"])
-    assert asyncio.run(read_concurrently(transport, 2)) == [CONTENT] * 2
+    read_concurrently(transport, ["/first"] * 2)
     assert transport.requests == ["replica-0", "replica-1"]
 
 
-def test_evicted_blob_stays_readable_and_is_downloaded_again(monkeypatch):
-    monkeypatch.setattr(blob_cache, "MAX_BLOB_COUNT", 1)
-    transport = StubTransport()
+def test_blob_stays_readable_after_the_cache_is_cleared(monkeypatch):
+    monkeypatch.setattr(blob_cache, "MAX_BYTES", 1)
+    transport, paths = StubTransport(), ["/first", "/second", "/first"]
 
     async def run():
         cache = BlobCache(transport, "a")
-        blobs = [await cache.open_blob(path) for path in ("/first", "/second", "/first")]
+        blobs = [await cache.open_blob(path) for path in paths]
         return [await read_all(blob) for blob in blobs]
 
-    assert asyncio.run(run()) == [CONTENT] * 3
+    assert asyncio.run(run()) == [CONTENT + path.encode() for path in paths]
     assert len(transport.requests) == 3
+
+
+def test_failed_download_is_not_cached():
+    transport = StubTransport(broken=["replica-0", "replica-1", "replica-2"])
+
+    async def run():
+        cache = BlobCache(transport, "a")
+        with pytest.raises(UnavailableError, match="replica-2 is unreachable"):
+            await cache.open_blob("/first")
+        transport.broken = ()
+        return await read_all(await cache.open_blob("/first"))
+
+    assert asyncio.run(run()) == CONTENT + b"/first"
 
 
 def test_full_disk_serves_the_blob_uncached(monkeypatch, caplog):
     with open("/dev/full", "wb", buffering=0) as full_file:
         monkeypatch.setattr(tempfile, "TemporaryFile", lambda buffering: full_file)
-        assert asyncio.run(read_concurrently(StubTransport(), 2)) == [CONTENT] * 2
+        read_concurrently(StubTransport(), ["/first"] * 2)
     assert "No space left on device" in caplog.text

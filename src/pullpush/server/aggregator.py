@@ -83,7 +83,7 @@ class Aggregator(Service):
 
     async def run(self) -> None:
         while True:
-            self._cache.evict()
+            self._cache.clear_if_idle()
             await asyncio.sleep(1)
 
     def _authorize_worker(self, call: Call) -> int:
