@@ -6,8 +6,8 @@ On one machine:
 
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
 `pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
-options. Workers are spread evenly over hosts, so sites with more hosts are larger. During a run, `traffic` on a host
-counts the bytes that it sends to other sites.
+options. Workers are spread evenly over hosts, so sites with more hosts are larger. After the run, `usage` on a server
+host prints its servers' CPU time and peak memory, and the bytes that it sent to other sites.
 """
 
 import argparse
@@ -143,15 +143,14 @@ def print_figures(figures):
         print(name, f"{value:.4g}" if isinstance(value, float) else json.dumps(value))
 
 
-def measure_servers(processes):
-    """Returns the CPU seconds and the peak resident megabytes of each role's busiest process."""
-    usage = collections.defaultdict(lambda: (0, 0))
-    for name, pid in processes.items():
-        status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
-        figures = round(sum(psutil.Process(pid).cpu_times()[:2]), 1), int(status["VmHWM"].split()[0]) * 1024 // 10**6
-        role = name.split("-")[0]
-        usage[role] = tuple(map(max, usage[role], figures))
-    return usage
+def measure_servers(config):
+    """Returns the CPU seconds and the peak resident megabytes of each of the run's servers on this machine."""
+    usage = {}
+    for process in psutil.process_iter(["cmdline"]):
+        if (arguments := process.info["cmdline"] or [])[-3:-1] == ["pullpush.server", str(config.path)]:
+            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
+            usage[arguments[-1]] = round(sum(process.cpu_times()[:2]), 1), int(peak[1]) * 1024 // 10**6
+    return {"server_cpu_seconds_and_peak_megabytes": usage}
 
 
 def get_settings(options):
@@ -181,8 +180,7 @@ def run_local(options):
         for worker in workers:
             worker.join()
         assert not any(worker.exitcode for worker in workers), "a worker failed"
-        pids = {name: process.pid for name, process in cluster.processes.items() if "etcd" not in name}
-        print_figures({"server_cpu_seconds_and_peak_megabytes": measure_servers(pids)} | figures)
+        print_figures(measure_servers(cluster.config) | figures)
 
 
 def parse_hosts(entries):
@@ -213,22 +211,17 @@ def run_host_workers(options):
         worker.join()
 
 
-def read_sent_bytes():
-    """Returns the kernel's count for each open TCP connection, by its two addresses. It includes retransmissions."""
+def run_usage(options):
+    """Reads the kernel's counter of each open connection, which includes TLS, requests and retransmissions."""
+    config = load_config(options)
+    hosts = (*config.document.servers, *config.document.workers)
+    sites = {socket.gethostbyname(each.host): each.site for each in hosts}
+    own_site = sites[socket.gethostbyname(options.host)]
     output = subprocess.run(["ss", "-tinH4O"], capture_output=True, text=True, check=True).stdout
-    matches = ((line.split(), re.search(r"bytes_sent:(\d+)", line)) for line in output.splitlines())
-    return collections.Counter({(fields[3], fields[4]): int(match[1]) for fields, match in matches if match})
-
-
-def run_traffic(options):
-    """Counts over --rounds periods of --compute-seconds, which is the length of a round under --together."""
-    document = load_config(options).document
-    sites = {socket.gethostbyname(each.host): each.site for each in (*document.servers, *document.workers)}
-    own_site, before = sites[socket.gethostbyname(options.host)], read_sent_bytes()
-    time.sleep(options.rounds * options.compute_seconds)
-    counts = (read_sent_bytes() - before).items()
-    total = sum(count for (_, peer), count in counts if sites.get(peer.split(":")[0], own_site) != own_site)
-    print_figures({"site": own_site, "megabytes_to_other_sites_per_round": total / 1e6 / options.rounds})
+    connections = re.findall(r"^(?:\S+ +){4}([\d.]+):.* bytes_sent:(\d+)", output, re.MULTILINE)
+    total = sum(int(count) for peer, count in connections if sites.get(peer, own_site) != own_site)
+    traffic = {"site": own_site, "megabytes_to_other_sites_per_round": total / 1e6 / config.run.rounds}
+    print_figures(measure_servers(config) | traffic)
 
 
 def main():
@@ -239,7 +232,7 @@ def main():
             options.directory / "initial.safetensors", *create_tensors(options)
         ),
         "workers": run_host_workers,
-        "traffic": run_traffic,
+        "usage": run_usage,
         "report": lambda options: print_figures(summarize(load_config(options))),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
