@@ -215,12 +215,15 @@ class Client:
         self._get_transport()
         return self._thread.run(self._replicas.read_statuses())
 
-    def revoke(self, worker_index: int) -> None:
-        """Refuses a worker for the rest of the run. Raises ConfigError if fewer than the quorum would remain."""
+    def revoke(self, *worker_indices: int) -> None:
+        """Refuses workers for the rest of the run.
+
+        Raises ConfigError, and revokes none, if an index is unknown or fewer workers than the quorum would remain.
+        """
         try:
-            self._retry(lambda: self._call_leader("/revoke", worker_index, bool), refresh=False)
+            self._retry(lambda: self._call_leader("/revoke", worker_indices, bool), refresh=False)
         except RefusedError as error:
-            raise ConfigError(f"worker {worker_index} was not revoked: {error.detail}") from None
+            raise ConfigError(error.detail) from None
 
     async def _connect(self) -> None:
         if config := self.config:

@@ -98,16 +98,7 @@ def revoke(
 ) -> None:
     """Refuse these workers for the rest of the run. No server restarts."""
     with _open_run(run) as (client, _):
-        leader = client.get_status()
-        if max(workers) >= leader.worker_count:
-            raise ConfigError(f"there is no worker {max(workers)}; the indices are 0 to {leader.worker_count - 1}")
-        if (remaining_count := leader.worker_count - len({*leader.revoked, *workers})) < leader.quorum:
-            raise ConfigError(
-                f"{remaining_count} workers would remain, fewer than the quorum of {leader.quorum}, and revoking "
-                "cannot be undone; first lower run.quorum or add workers"
-            )
-        for worker in workers:
-            client.revoke(worker)
+        client.revoke(*workers)
     print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
 
 

@@ -161,16 +161,19 @@ class Coordinator(Service):
         return self._watch.suspects
 
     async def _handle_revoke(self, call: Call) -> bool:
-        worker, leader = await call.read_message(int), self._get_leader()
-        if not 0 <= worker < self.config.worker_count:
+        workers, leader, config = await call.read_message(set[int]), self._get_leader(), self.config
+        if unknown := workers - set(range(config.worker_count)):
             raise RefusedError(
-                "unknown-worker", f"worker indices are 0 to {self.config.worker_count - 1}, not {worker}"
+                "unknown-worker", f"there is no worker {max(unknown)}; the indices are 0 to {config.worker_count - 1}"
             )
-        if (remaining_count := self.config.worker_count - len(leader.run.revoked | {worker})) < self.config.quorum:
+        if (remaining_count := config.worker_count - len(leader.run.revoked | workers)) < config.quorum:
             raise RefusedError(
-                "quorum", f"{remaining_count} workers would remain, fewer than the quorum of {self.config.quorum}"
+                "quorum",
+                f"{remaining_count} workers would remain, fewer than the quorum of {config.quorum}, and revoking "
+                "cannot be undone; first lower run.quorum or add workers",
             )
-        await leader.revoke(worker)
+        for worker in workers:
+            await leader.revoke(worker)
         if not await self._log.is_leading(leader.get_announcement().epoch):
             raise UnavailableError("a successor leads, and may have read the revoked workers before this revocation")
         return True
