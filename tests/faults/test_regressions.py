@@ -20,6 +20,16 @@ def pause_worker_between_seal_and_commit(cluster):
     cluster.start("replica-0", "replica-1")
 
 
+def leave_head_on_first_replica_only(cluster):
+    """Returns with only etcd running. It and replica-1 are empty, and replica-2 is three rounds behind."""
+    cluster.start_all()
+    cluster.kill("replica-2")
+    cluster.wait_for_rounds(3)
+    cluster.kill(*cluster.get_names())
+    cluster.remove_disk("replica-1")
+    cluster.reset_etcd()
+
+
 def test_worker_paused_across_two_commits_is_not_told_that_its_included_update_was_late(tmp_path):
     with FaultCluster(tmp_path, is_uniform=True) as cluster:
         cluster.start_all()
@@ -116,12 +126,7 @@ def test_replica_takes_part_in_rounds_again_after_a_pause(tmp_path):
 @pytest.mark.parametrize("is_empty_replica_first", [False, True])
 def test_empty_replica_and_empty_log_do_not_fork_the_run(tmp_path, is_empty_replica_first):
     with FaultCluster(tmp_path) as cluster:
-        cluster.start_all()
-        cluster.kill("replica-2")
-        cluster.wait_for_rounds(3)
-        cluster.kill(*cluster.get_names())
-        cluster.remove_disk("replica-1")
-        cluster.reset_etcd()
+        leave_head_on_first_replica_only(cluster)
         cluster.start("replica-1" if is_empty_replica_first else "replica-2")
         cluster.wait_for_etcd()
         time.sleep(1)
@@ -134,12 +139,7 @@ def test_empty_replica_and_empty_log_do_not_fork_the_run(tmp_path, is_empty_repl
 
 def test_replica_that_has_not_read_its_disk_is_not_taken_for_an_empty_one(tmp_path):
     with FaultCluster(tmp_path, defects=[defects.delay_loading]) as cluster:
-        cluster.start_all()
-        cluster.kill("replica-2")
-        cluster.wait_for_rounds(3)
-        cluster.kill(*cluster.get_names())
-        cluster.remove_disk("replica-1")
-        cluster.reset_etcd()
+        leave_head_on_first_replica_only(cluster)
         cluster.start(*set(cluster.get_names()) - {"replica-0"})
         cluster.wait_for_event(StatusRead, lambda status: True, "a coordinator is elected")
         cluster.start_all()
