@@ -112,3 +112,52 @@ or seed in `tests/faults/` or `tests/server/` was weakened.
 | No fuzzing of requests, reports, aggregates, snapshots or timings. | Fuzzed. |
 | No property test of the commit log. | Both logs are run against a model. |
 | Full disks and clock jumps were only simulated, and never reached etcd or TLS. | Injected on separate machines. |
+
+## Second independent check
+
+A reader who had written neither the servers nor the suite listed the promises from the design brief, the README and
+docs/, and only then read the suite. "Added" means that nothing checked the promise under faults before.
+
+| Promise | Check |
+|---|---|
+| P1: on a majority before anyone sees it; never lost; rereads identically | `check_durability` |
+| Replay and the model hash follow storage.md | `disk.py`; `tests/inspection/test_stored_run.py` |
+| Damage is repaired; an old or empty disk catches up | `wait_for_repairs`, `wait_until_healthy`; `tests/cli/test_etcd_member.py` |
+| P2: one chain, and nobody goes back | `check_order`. Added: a deposed leader beside a restarted worker. |
+| `get_head` is linearizable | `check_order`. Added: new clients. An old client turns a stale head into `UnavailableError`, which the readers ignore. |
+| `follow_commits` waits through outages, and ends after the final round | Added: `wait_for_readers` and `Finished`. A stream that hung for good passed. |
+| P3: Q updates from the parent, one set for all slices, truthful outcomes | `check_quorum` |
+| The aggregate is the average, with the recorded weights; buffers are the contributors' median | Added: `check_average`. |
+| Q counts non-zero weights, and the round stays open if the filter leaves fewer | Added: "scaled updates at the quorum". No worker of the suite had ever sent an outlier. |
+| A refused worker drops its residual, its offset and its drift correction's step | The residual: `check_quorum`. Added: `check_refused_work`. |
+| P4: the round waits, `status` names the cause, training resumes | `check_pause` |
+| A revocation lasts for the rest of the run | Added: `check_revocation`, across a takeover, a power loss or a reset of etcd. |
+| Workers end with the final model; `archive` and `verify` work afterwards | Added to the end of every seed, under a power loss. |
+| P1 to P4 hold with SQLite and with `median` | Added: a short plan for each. |
+| No NaN is committed; the same contributions give the same bytes; the filter's history survives | `tests/server/test_chain.py`; `test_hashes_depend_on_neither_arrival_order_nor_power_loss` |
+| A takeover needs no second upload | Added: a test. |
+| When a round closes | `tests/server/test_round_state.py`. Added: absent workers and round 1, in `test_fleet.py`. |
+| Each refusal has its reason; workers cannot call other paths or etcd | `tests/server/test_hostile_workers.py`. Added: `misrouted`. |
+| No promise depends on clocks | "clock jump" |
+| Supervisors restart processes; a command resumes; the cluster file can change | `tests/cli/`, without the checker |
+
+The largest gap was that marks show who is in an aggregate, but not how much. A server that summed one site twice passed
+every check. Protocol 2 also cuts a slice into segments of 131,072 values, and at 100 MB only about one segment in twelve holds
+a mark, while all other blocks were equal, so a swapped segment was invisible. The long suite's model had one segment per slice.
+
+| | Found by | Symptom | Cause |
+|---|---|---|---|
+| 21 | Reading `/join` against P2, then a schedule | A worker that had seen round 7 restarted and was given round 3. | A deposed leader answered from memory. It now confirms its epoch first. |
+| 22 | Reading the manual | `Client.revoke` could leave fewer workers than the quorum, for good. | Only the command checked. |
+| 23 | Soak | An aggregator's descriptors swung between 43 and 160. | The new cache had a temporary file per blob. It now has one. |
+
+Two alarms were the suite's own:
+
+- The first `check_average` failed from round 22 on, by up to 9%. When all values of a block have the same magnitude, the
+  largest rounding error sets the 4-bit scale and is added to all the others, so error feedback doubles it in every round
+  until it reaches half a step. That is within the codec's bound. The known update now has one largest value per block,
+  and the tolerance went from 2 to 3%, which is the computed worst case of 2.3% with a margin.
+- In seed 532, eight rounds committed while two replicas were supposedly paused, each on a majority of disks. They had been
+  resumed in the second in which the launching shell exited: the kernel sends SIGHUP and SIGCONT to an orphaned process
+  group with stopped members. A five-line experiment reproduced it. That probably also explains the SIGHUP of seed 15.
+  Each process now has its own group.
