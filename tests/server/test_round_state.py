@@ -81,6 +81,17 @@ def test_steady_deliveries_of_a_congested_site_extend_the_grace():
         deliver(state, [worker], now)
 
 
+def test_inherited_deadline_is_shortened_only_once_a_majority_delivered():
+    state = open_round(create_config())
+    deliver(state, range(10), 1)
+    state.shorten_inherited_deadline(1)
+    assert state.deadline_at == DEADLINE
+    deliver(state, [10], 2)
+    for now in (2, 3):
+        state.shorten_inherited_deadline(now)
+        assert state.deadline_at == pytest.approx(2 + RESEND_SECONDS + 0.01 * DEADLINE)
+
+
 def test_a_minority_cannot_stretch_the_deadline():
     honest = [create_header(projected_seconds=10)] * 90
     assert estimate_deadline(honest + [create_header(projected_seconds=1e7)] * 10) == estimate_deadline(honest)

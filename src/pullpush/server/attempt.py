@@ -11,6 +11,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
+from pullpush.algorithm.sketch import SKETCH_SIZE
 from pullpush.algorithm.weights import compute_weights, extend_history
 from pullpush.config import Config
 from pullpush.protocol.files import compute_hash
@@ -174,7 +175,7 @@ class Attempt:
             for index, name in enumerate(names):
                 target = sites[self.placement.get_upload_target(site, index)]
                 add(site, target, worker_counts[site] * slicing.get_payload_size(index, config.algorithm.upload_bits))
-                add(target, leader_site, worker_counts[site] * 4 * len(next(iter(self.sealed.values())).sketch))
+                add(target, leader_site, worker_counts[site] * 4 * SKETCH_SIZE)
                 add(
                     sites[name],
                     site,

@@ -22,7 +22,7 @@ from pullpush.server.fleet import Fleet
 from pullpush.server.placement import place_slices
 from pullpush.server.recovery import RunState, commit_record
 from pullpush.server.replica_group import ReplicaGroup
-from pullpush.server.round_state import DEADLINE_FACTOR, RESEND_SECONDS, RoundState
+from pullpush.server.round_state import RoundState
 from pullpush.server.service import Service
 
 LINK_TIMEOUT_SECONDS = 0.7
@@ -194,16 +194,16 @@ class Leader:
             if state.config is not config:
                 state.config = config
                 self._update_placement()
-            if state.number == self._first_round:
-                self._shorten_inherited_deadline()
-            had_deadline = state.deadline_at is not None
+            previous_deadline_at = state.deadline_at
+            if state.number == self._first_round and self.run.head.next_deadline_seconds is not None:
+                state.shorten_inherited_deadline(time.monotonic())
             verdict = state.decide(
                 time.monotonic(), fleet.connected, fleet.get_expected(state.number, self.run.revoked)
             )
             self._reason = verdict.reason
             if verdict.should_seal:
                 return
-            if not had_deadline and state.deadline_at is not None:
+            if state.deadline_at != previous_deadline_at:
                 self._announce()
             diverged_count = len(fleet.get_diverged() - state.contributions.keys())
             if diverged_count > max(config.byzantine_count, config.worker_count - config.quorum):
@@ -212,16 +212,6 @@ class Leader:
                     f"or overflow from the committed model (rule {config.algorithm.rule})"
                 )
             await self.changed.wait(min(verdict.wait_seconds or 1, 1))
-
-    def _shorten_inherited_deadline(self) -> None:
-        """The round may have opened long before this term. Once the median worker has delivered, it is nearly due."""
-        state, config, estimate = self._round, self._config, self.run.head.next_deadline_seconds
-        if estimate is None or config.run.deadline_seconds or state.deadline_at is None:
-            return
-        due_at = time.monotonic() + RESEND_SECONDS + (DEADLINE_FACTOR - 1) * estimate
-        if len(state.contributions) > config.worker_count // 2 and due_at < state.deadline_at:
-            state.deadline_at = due_at
-            self._announce()
 
     async def _commit_round(self) -> None:
         state, run = self._round, self.run
@@ -253,13 +243,13 @@ class Leader:
             commit_seconds=now - stored_at,
             sync_seconds=None,
             discarded_seconds=sum(member.train_seconds for member in record.sealed if not member.trust),
-            site_bytes={},
+            site_bytes=attempt.count_site_bytes(self._service.spec.site),
         )
         run.advance(record, attempt.weighing.history)
         self._fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1])
         self._open_round()
         _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
-        task = start_task(self._store_timings(timings, attempt.count_site_bytes(self._service.spec.site)))
+        task = start_task(self._store_timings(timings))
         self._timing_tasks.add(task)
         task.add_done_callback(self._timing_tasks.discard)
 
@@ -293,10 +283,9 @@ class Leader:
             await asyncio.sleep(RETRY_SECONDS)
             return None
 
-    async def _store_timings(self, timings: RoundTimings, site_bytes: dict[str, int]) -> None:
+    async def _store_timings(self, timings: RoundTimings) -> None:
+        """Completes `timings` with what the workers report after the commit."""
         sync, discarded = await self._fleet.measure_sync(timings.round)
         discarded += timings.discarded_seconds
-        complete = msgspec.structs.replace(
-            timings, sync_seconds=sync, discarded_seconds=discarded, site_bytes=site_bytes
-        )
+        complete = msgspec.structs.replace(timings, sync_seconds=sync, discarded_seconds=discarded)
         await self._replicas.store_timings(complete)

@@ -102,6 +102,14 @@ class RoundState:
         """Keeps the round open because the rule gave weight to only `contributor_count` of `workers`."""
         self._rejected = set(workers), contributor_count
 
+    def shorten_inherited_deadline(self, now: float) -> None:
+        """For a round that opened before this leader's term: once the median worker has delivered, it is nearly due."""
+        if self.config.run.deadline_seconds or self._deadline_seconds is None or self.deadline_at is None:
+            return
+        if len(self.contributions) > self.config.worker_count // 2:
+            due_at = now + RESEND_SECONDS + (DEADLINE_FACTOR - 1) * self._deadline_seconds
+            self.deadline_at = min(self.deadline_at, due_at)
+
     def decide(self, now: float, connected: Set[int], expected: Set[int]) -> Verdict:
         """Returns whether to seal. The round waits, up to the deadline and a grace, only for `expected` workers."""
         quorum, count = self.config.quorum, len(self.contributions)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
 import time
 from collections import defaultdict
@@ -260,7 +259,8 @@ class Connection:
         attempt, tasks = self._prefetched
         prefetch = tasks[index] if (kind, commit.attempt) == ("aggregate", attempt) else None
         path = get_blob_path(kind, commit.round, commit.attempt, index)
-        for try_count in itertools.count():
+        failure_count = 0
+        while True:
             if prefetch and prefetch.done() and not prefetch.cancelled() and not prefetch.exception():
                 return prefetch.result()
             await self._changed.wait_until(lambda: self._error or self._get_route(select))
@@ -268,9 +268,9 @@ class Connection:
                 raise self._error
             assert self.announcement is not None
             names = [select(self.announcement.placement), *self.announcement.placement.incarnations]
-            name = names[try_count // 2 % len(names)]
+            name = names[failure_count // 2 % len(names)]
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 transfer = await_prefetch(prefetch) if prefetch and not prefetch.done() else self._fetch(name, path)
                 return await race(transfer, abort_if_lost(name))
+            failure_count += 1
             await asyncio.sleep(RETRY_SECONDS)
-        raise AssertionError
