@@ -55,3 +55,24 @@ them. In the quarter layout, where an aggregator's slices are four times as larg
 
 In two other runs a few aggregators reached 430 to 455 MB, which is one more slice. A leader places round 1 on the aggregators
 that answer within 0.7 s, so that is the likely cause, and their limit would then be 512 MB. It was not confirmed.
+
+## The other layouts
+
+Reading the code for every way to exceed the reference case found four. They were changed together.
+
+| Cause | Size | Change |
+|---|---|---|
+| The joiners' cache kept 128 MiB, and at least 8 blobs of any size. | Up to 200 MB | Blobs stream from the replica into an unlinked temporary file, and out of it in chunks. |
+| The previous round's aggregate stayed until the next commit, and so through the next peak. | 3 to 25 MB | It is dropped at the next seal; a worker that is further behind reads through the cache. |
+| Free upload buffers were kept by exact size. Slices differ by a block, so a new placement allocated a second set. | 104 MB | One capacity for all slices. |
+| An aggregator that started late got no slice until round 2, and another carried two. | 104 MB | Slices may move until the round's first upload. |
+
+In the quarter layout on real machines, the peaks went from 336 to 359 MB (three runs) to 319 to 343 MB (four runs). On one machine,
+with 104 MB of uploads and four joiners that fetch a snapshot and 13 rounds, they were 331 and 333 MB; without such joiners 327 and 331.
+
+The file's pages are in the kernel's cache, which it can reclaim unless TMPDIR is a tmpfs. Not caching at all was rejected, since
+every joiner of a site without a replica would then pull 200 MB over a site link. So was lending the upload buffers, which are
+idle for most of a round but not when joiners and the deadline coincide.
+
+The first version had a file per blob, with LRU eviction. Under the soak's churn an aggregator then swung between 43 and 160
+descriptors. With one file, a single recently used blob would pin all of it, so the cache is now cleared as a whole.

@@ -82,7 +82,45 @@ With 1.0 in place of 1.03 x the median (quarter layout, 4 rounds each): round 15
 steps 464 to 461, committed steps per second +1.8%, with one late worker. 1.01 was chosen. Its one run, at
 134d2eb on other machines and another seed, did not confirm the gain: 15.1 s, 84.9%, 450 steps and a sync time of 2.7 s in place
 of 2.1. Link rates were not measured there, and the output of the alternated runs against `baseline` that would have told code
-from machines was lost to a timeout. A regression since 588b7c9 is not ruled out.
+from machines was lost to a timeout. Alternated later on one quarter layout (all together, 6 rounds a run), there is no regression:
+
+| Sync time, median, s | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 588b7c9 | 3.19 | 3.06 | 2.62 |
+| 9a0cf3d | 2.79 | 2.77 | 2.68 |
+
+So the same code gives 2.1 s on one set of machines and 3.1 s on another. On a third set, one build went from 1.9 to 5.3 s
+within a run. Only settings that alternate by round can be compared there.
+
+Three deadlines alternated by round (quarter layout, 13 s, 5 rounds each):
+
+| Deadline | Mean wait from a worker's last step to the seal, s | Steps |
+|---|--:|--:|
+| 1.01 x the median + 0.1 s (kept) | 0.97 | 448 |
+| The median | 0.91 | 444 |
+| The lower quartile | 0.82 | 441 |
+
+The quartile is worth one point of utilization, but only 0.5% in steps per second (computed; the measured difference was
+negative and inside the noise), and every accuracy result assumes the present deadline. It would flatter the metric more
+than it would help the job.
+
+## Two ideas for the download that failed
+
+The mean worker verifies a commit 1.0 to 1.4 s after the seal, and 0.2 to 0.5 s after the commit.
+
+**Staggered downloads.** Under fair sharing all downloads end late; served in turn, the mean would end in half the time.
+Each worker delayed its prefetch by a fixed fraction of 0, 0.4 or 0.8 s, alternated by round. Mean time from seal to
+verified, in three runs: 1.39, 1.26, 1.37; 1.03, 1.17, 1.03; 1.18, 1.20, 1.31 s. No gain: no worker can start before the
+commit, which did not come earlier.
+
+**Smaller socket buffers**, against incast. The first pair of runs looked decisive: sync 2.95 s by default and 2.21 s with
+212 KB. That was the machines' drift. The next six runs gave 2.32 and 2.98 s by default, 2.67 and 2.84 s with 212 KB (on
+the aggregator, on the worker) and 2.70 and 5.0 s with 400 KB. Alternated by round, seal to verified took 1.61 s with 4 MB and
+1.58 s with 212 KB. Retransmissions do fall, from 0.2% of segments to 0.01 to 0.02%, but they are not what costs the time. A
+fixed buffer would also cap a distant worker's rate, so the kernel's tuning stays.
+
+A trap in the benchmark: under `--together`, a worker whose sync outlasts `--compute-seconds` stops one period late, and the
+seal waits for it. That looked like a 3 s stall in the uploads. The period must exceed the slowest sync.
 
 ## A site with slow links
 
@@ -99,7 +137,7 @@ takes 0.12 s, and sending and fsyncing the filter's history of 8 to 12 MB most o
 the commit would save that, but a power loss could then change later hashes, so it stays.
 
 The attempt's announcement to 1,000 workers could overtake the aggregators' orders and delay them, by 0.47 s on an overloaded
-machine. It now waits five turns of the event loop, and the history is serialized once. Against `baseline`, three alternated
+machine. It then waited five turns of the event loop (now: until the last order is written), and the history is serialized once. Against `baseline`, three alternated
 runs each: seal to stored 0.20 to 0.14 s, sync 0.51 to 0.46 s, both with overlapping ranges.
 
 ## Small tensors
