@@ -4,6 +4,7 @@ import asyncio
 import gc
 import json
 import logging
+import pkgutil
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,14 +13,16 @@ from threadpoolctl import threadpool_limits
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.protocol.concurrency import create_event_loop
-from pullpush.server.aggregator import Aggregator
-from pullpush.server.coordinator import Coordinator
-from pullpush.server.replica import Replica
 from pullpush.server.service import Service
 
 THREAD_COUNT = 6
 """Each thread gets its own malloc arena, and more of them add memory but no speed."""
-_SERVICES: dict[str, type[Service]] = {"aggregator": Aggregator, "coordinator": Coordinator, "replica": Replica}
+_SERVICES = {
+    "aggregator": "pullpush.server.aggregator:Aggregator",
+    "coordinator": "pullpush.server.coordinator:Coordinator",
+    "replica": "pullpush.server.replica:Replica",
+}
+"""A process imports only its own role, which saves a few MB."""
 
 
 class _JsonFormatter(logging.Formatter):
@@ -41,13 +44,15 @@ def run_server(config: Config, name: str) -> None:
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
+    service_type: type[Service] = pkgutil.resolve_name(_SERVICES[config.servers[name].role])
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.
+    gc.collect()
     # Full collections wait for a quarter more objects, so without this the cycles of closed connections pile up.
     gc.freeze()
 
     async def serve() -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
-        await _SERVICES[config.servers[name].role](config, name).serve()
+        await service_type(config, name).serve()
 
     with asyncio.Runner(loop_factory=create_event_loop) as runner:
         runner.run(serve())
