@@ -42,6 +42,11 @@ _SEARCHED_STRENGTHS = {
     "steady-shift": (0.25, 0.35, 0.5),
     "weight-modulation": (0.7, 1.1),
 }
+_HEADLINE_STRENGTHS = {
+    "split-shift": (0.1, 0.125, 0.16),
+    "scaled-split-shift": (0.1, 0.125, 0.16),
+    "steady-shift": (0.25, 0.4),
+}
 _WORST_STRENGTHS = {
     "flip-update": 2.0,
     "shrink": 0.2,
@@ -84,6 +89,10 @@ SUITES = {
     "1000-workers": _vary({"worker_count": 1000, "round_count": 50}, _NO_ATTACK | _attack("steady-shift", 0.3)),
     "strengths": _vary(
         _SHORT, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
+    ),
+    "headline-strengths": _merge(
+        *(_attack(name, value) for name, values in _HEADLINE_STRENGTHS.items() for value in values),
+        _vary({"task": "long-tail"}, _merge(*(_attack("ipm", value, **_LARGEST_SHARDS) for value in (0.3, 0.5, 0.9)))),
     ),
     "catalog": _vary(
         _SHORT,

@@ -210,7 +210,7 @@ def test_degenerate_rounds_give_finite_weights(scales, is_identical, step_fracti
 
 
 def test_largest_shards_are_capped_and_the_others_keep_their_proportions():
-    fleet, sizes = Fleet(), np.r_[np.full(10, 100.0), np.linspace(1, 2, 90)]
+    fleet, sizes = Fleet(), np.r_[np.full(10, 100.0), np.linspace(1, 1.5, 90)]
     weights = fleet.weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
     np.testing.assert_allclose(weights[:10], AlgorithmSettings().max_shard_weight / 100, rtol=1e-5)
     np.testing.assert_allclose(weights[10:] / weights[10], sizes[10:], rtol=1e-5)

@@ -15,7 +15,7 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     # Aggregation
     rule: Rule = "spectral"
     byzantine_fraction: Annotated[float, Meta(ge=0, le=0.25)] = 0.1
-    max_shard_weight: Annotated[float, Meta(ge=1, le=1e6)] = 2.0
+    max_shard_weight: Annotated[float, Meta(ge=1, le=1e6)] = 1.25
     """Limit of a shard's weight, as a multiple of the mean weight, since the attackers may hold the largest shards."""
 
     # Outer step
@@ -26,7 +26,7 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     pull: Fraction = 0.9
     push: Fraction = 0.05
     drift_gain: Fraction = 0.3
-    drift_decay: Fraction = 0.96
+    drift_decay: Fraction = 0.94
 
     # Local training
     freeze_batch_norm_at: Fraction = 0.5
