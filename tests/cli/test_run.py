@@ -150,6 +150,14 @@ def test_warm_start_from_a_plain_file_and_after_a_failed_start(tmp_path):
     assert f"earlier version of {path}" in run_pullpush(*arguments, expected_code=2).stderr
 
 
+def test_unfinished_run_is_not_resumed_for_another_initial_model_in_the_same_file(tmp_path):
+    path = tmp_path / "latest.safetensors"
+    arguments = get_arguments(tmp_path / "run", "--initial-model", path, script_options=["--fault", "exit"])
+    for value, expected_code, expected_text in ((1, 6, "exited before"), (2, 2, f"earlier version of {path}")):
+        safetensors.numpy.save_file({"weight": np.full(300, value, np.float32)}, path)
+        assert expected_text in run_pullpush(*arguments, expected_code=expected_code).stderr
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_text"),
     [

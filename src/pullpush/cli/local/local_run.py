@@ -110,14 +110,17 @@ class LocalRun:
         `workers` is one process per worker, or a single one that runs them all.
         """
         input_hashes = compute_input_hashes(self._record.options)
+        changed = [name for name, value in self._record.input_hashes.items() if input_hashes.get(name, value) != value]
+        advice = "for a new one, choose another --output-directory"
+        if (warm_start := self._record.options["--initial-model"]) in changed:
+            raise ConfigError(f"this run started from an earlier version of {warm_start}; {advice}")
         if self._has_stored_final_round():
-            advice = "for a new one, choose another --output-directory"
-            if changed := [name for name in input_hashes if input_hashes[name] != self._record.input_hashes.get(name)]:
+            if changed:
                 raise ConfigError(f"this run finished with an earlier version of {changed[0]}; {advice}")
             print_message(f"This run finished earlier; {advice}")
             workers = []
         else:
-            replace(self._record, input_hashes=input_hashes).save(self.config.path.parent)
+            replace(self._record, input_hashes=self._record.input_hashes | input_hashes).save(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             for process in workers:
