@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import operator
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from os import PathLike
@@ -121,7 +122,7 @@ class Client:
 
         If the run has failed, raises RunFailedError after its last record.
         """
-        failure, checked_at = None, time.monotonic()
+        first, failure, checked_at = max(operator.index(first), 0), None, time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError):
                 head = self._thread.run(self._read_head(first))
@@ -220,14 +221,15 @@ class Client:
 
         Raises ConfigError, and revokes none, if an index is unknown or fewer workers than the quorum would remain.
         """
+        indices = list(map(operator.index, worker_indices))
         try:
-            self._retry(lambda: self._call_leader("/revoke", worker_indices, bool), refresh=False)
+            self._retry(lambda: self._call_leader("/revoke", indices, bool), refresh=False)
         except RefusedError as error:
             raise ConfigError(error.detail) from None
 
     async def _connect(self) -> None:
         if config := self.config:
-            if not (path := config.resolve_path(config.run.credentials_directory, OPERATOR.file_name)).exists():
+            if not (path := config.credentials_directory / OPERATOR.file_name).exists():
                 raise ConfigError(f"{path} is missing; use the cluster file that `pullpush init` wrote, not a bundle's")
             self._transport = Transport(config, OPERATOR)
             self._replicas = ReplicaSource(self._transport)
@@ -272,14 +274,12 @@ class Client:
         return head
 
     def _resolve_round(self, round_number: int | None) -> int:
-        if round_number is None or self._head is None or round_number > self._head.round:
-            head = self.get_head()
-            if round_number is None:
-                return head.round
-        assert self._head is not None
-        if not 0 <= round_number <= self._head.round:
-            raise ConfigError(f"round {round_number} is not committed; the rounds are 0 to {self._head.round}")
-        return round_number
+        if round_number is None:
+            return self.get_head().round
+        head = self._head if self._head and round_number <= self._head.round else self.get_head()
+        if not 0 <= round_number <= head.round:
+            raise ConfigError(f"round {round_number} is not committed; the rounds are 0 to {head.round}")
+        return operator.index(round_number)
 
     def _get_state(self) -> "ModelState":
         # Imported here because it loads Numba, which reading records does not need.

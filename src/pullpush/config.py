@@ -170,6 +170,16 @@ class Config:
         """Returns a path of the cluster file as an absolute one."""
         return self.path.parent.joinpath(*parts)
 
+    @property
+    def initial_model_path(self) -> Path:
+        """The file with the model of round 0."""
+        return self.resolve_path(self.run.initial_model)
+
+    @property
+    def credentials_directory(self) -> Path:
+        """The directory with the certificates and keys."""
+        return self.resolve_path(self.run.credentials_directory)
+
     def get_data_directory(self, server_name: str) -> Path:
         """Returns the directory in which one server keeps its files."""
         return self.resolve_path(self.run.data_directory, server_name)

@@ -1,4 +1,4 @@
-"""A reader whose servers stop while it reads."""
+"""Readers of a live run, also while its servers stop."""
 
 import numpy as np
 import pytest
@@ -8,6 +8,7 @@ import pullpush
 from pullpush.cli.inspection.monitor import write_failure_file
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
+from tests.cli.commands import run_pullpush
 
 
 def test_verify_survives_the_servers_and_an_evaluator_ends_with_the_failure(tmp_path):
@@ -31,3 +32,20 @@ def test_verify_survives_the_servers_and_an_evaluator_ends_with_the_failure(tmp_
     assert next(evaluations).round == 40
     with pytest.raises(pullpush.RunFailedError, match="training diverged"):
         next(evaluations)
+
+
+def test_float64_run_is_recognized_by_wait_and_read_with_numpy_integers(tmp_path):
+    tensors = {"weight": np.array([0.1, 0.2])}  # Round 0 rounds these to float32.
+    with LocalCluster.create(tmp_path, RunSettings(rounds=2, local_steps=1, quorum=1), worker_count=1) as cluster:
+        pullpush.save_model(cluster.initial_model_path, tensors)
+        cluster.start()
+        with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.finish_round(1, 1.0)
+        assert "2 rounds" in run_pullpush("wait", tmp_path).stdout
+        with pullpush.Client(cluster.config.path) as client:
+            np.testing.assert_array_equal(client.get_model(np.int64(1))["weight"], np.float32([0.1, 0.2]))
+            for first in (np.int64(0), -1):
+                assert [record.round for record in client.follow_commits(first)] == [0, 1, 2]
+            with pytest.raises(pullpush.ConfigError, match="no worker 1"):
+                client.revoke(np.int64(1))

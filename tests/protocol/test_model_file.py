@@ -1,9 +1,11 @@
-"""The safetensors library keeps metadata and tensors in hash maps, whose order changes from call to call."""
+"""Model files. The safetensors library keeps metadata and tensors in an order that changes from call to call."""
 
 import numpy as np
+import pytest
 import safetensors.numpy
 
-from pullpush.protocol.model_file import load_model, save_model
+from pullpush.errors import ConfigError
+from pullpush.protocol.model_file import load_initial_model, load_model, save_model
 
 TENSORS = {name: np.full(3, index, np.float32) for index, name in enumerate("fedcbaé")}
 
@@ -23,3 +25,16 @@ def test_tensors_of_a_file_without_specs_are_in_name_order(tmp_path):
     """Their order becomes the run's layout, on which the slices and the rounding of every round depend."""
     safetensors.numpy.save_file(TENSORS, tmp_path / "model.safetensors")
     assert list(load_model(tmp_path / "model.safetensors")[0]) == sorted(TENSORS)
+
+
+def test_metadata_that_is_not_text_does_not_replace_a_file_with_an_unreadable_one(tmp_path):
+    save_model(tmp_path / "model.safetensors", TENSORS)
+    with pytest.raises(TypeError):
+        save_model(tmp_path / "model.safetensors", TENSORS, metadata={"epoch": 3})
+    assert load_model(tmp_path / "model.safetensors")[0].keys() == TENSORS.keys()
+
+
+def test_float64_parameter_that_overflows_float32_cannot_start_a_run(tmp_path):
+    save_model(tmp_path / "model.safetensors", {"weight": np.array([1e300])})
+    with pytest.raises(ConfigError, match=r"'weight'.* outside the range of float32"):
+        load_initial_model(tmp_path / "model.safetensors")

@@ -49,7 +49,7 @@ ETCD_CLIENT = Identity("log", "client")
 
 def get_credentials_path(config: Config, file_name: str) -> Path:
     """Returns the path of a credentials file. Raises ConfigError if it is missing."""
-    path = config.resolve_path(config.run.credentials_directory, file_name)
+    path = config.credentials_directory / file_name
     if not path.is_file():
         raise ConfigError(f"{path} is missing; copy this host's bundle from `pullpush init`")
     return path
@@ -81,7 +81,7 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
     from cryptography.hazmat.primitives.asymmetric import ec
     from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-    directory = config.resolve_path(config.run.credentials_directory)
+    directory = config.credentials_directory
     create_directory(directory, 0o700)
     pem, now = serialization.Encoding.PEM, datetime.now(UTC)
 

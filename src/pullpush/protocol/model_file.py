@@ -31,9 +31,9 @@ def save_model(
     layout = Layout(specs or describe_arrays(tensors))
     all_metadata = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
     arrays = {name: np.asarray(array, order="C") for name, array in tensors.items()}
-    header, data = _split_file(safetensors.numpy.save(arrays))
+    header, data = _split_file(safetensors.numpy.save(arrays, all_metadata))
     # The library writes metadata in a random order, and one model must always give the same bytes.
-    text = msgspec.json.encode({"__metadata__": all_metadata, **header}, order="sorted")
+    text = msgspec.json.encode(header, order="sorted")
     text += b" " * (-len(text) % 8)
     write_durably(Path(path), [len(text).to_bytes(8, "little"), text, data])
 
@@ -68,6 +68,24 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
     }:
         raise ConfigError(f"{path}: the metadata {_SPECS_KEY} does not describe the file's tensors")
     return tensors, specs
+
+
+def load_initial_model(path: Path) -> tuple[dict[str, Array], Layout]:
+    """Returns the tensors and the layout of round 0 of a run that starts from `path`.
+
+    Parameters are kept in float32, so those of float64 are rounded. Raises ConfigError if one overflows.
+    """
+    tensors, specs = load_model(path)
+    layout = Layout(specs or describe_arrays(tensors))
+    for spec in layout.specs:
+        if spec.tied_to is not None:
+            tensors[spec.name] = tensors[spec.tied_to]
+        elif (spec.kind, spec.dtype) == ("parameter", "float64"):
+            with np.errstate(over="ignore"):
+                tensors[spec.name] = tensors[spec.name].astype(np.float32).astype(np.float64)
+            if not np.isfinite(tensors[spec.name]).all():
+                raise ConfigError(f"{path}: {spec} has values outside the range of float32")
+    return tensors, layout
 
 
 def _split_file(content: bytes) -> tuple[dict[str, Any], Bytes]:

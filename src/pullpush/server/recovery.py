@@ -13,10 +13,9 @@ from pullpush.algorithm.weights import create_history
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS
-from pullpush.protocol.layout import Layout, describe_arrays
 from pullpush.protocol.messages import PrepareReply, ReplicaStatus
-from pullpush.protocol.model_file import load_model
-from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
+from pullpush.protocol.model_file import load_initial_model
+from pullpush.protocol.model_state import Slicing, compute_model_hash
 from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, get_fixed_settings
 from pullpush.protocol.sources import ReplicaSource, get_blob_path, get_head_round
 from pullpush.server.attempt import compute_config_hash, create_attempt_id
@@ -136,8 +135,7 @@ async def _read_history(config: Config, source: ReplicaSource, head: Record) -> 
 
 
 def _create_first_record(config: Config, epoch: int) -> Record:
-    tensors, specs = load_model(config.resolve_path(config.run.initial_model))
-    layout = Layout(specs or describe_arrays(tensors))
+    tensors, layout = load_initial_model(config.initial_model_path)
     manifest = Manifest(
         format_version=FORMAT_VERSION,
         run_id=secrets.token_hex(8),
@@ -147,10 +145,7 @@ def _create_first_record(config: Config, epoch: int) -> Record:
         snapshot_interval=config.run.snapshot_interval,
         settings=get_fixed_settings(config),
     )
-    state = ModelState(Slicing(manifest))
-    state.load_tensors(tensors)  # Rounds float64 parameters, as the replicas will.
-    model_hash = compute_model_hash(state.get_tensors())
-    commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=model_hash)
+    commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=compute_model_hash(tensors))
     record = Record(commit=commit, config_hash=compute_config_hash(config), committed_at=time.time(), manifest=manifest)
     encode_head(record)  # Refuses an oversized record before the replicas store a snapshot for it.
     return record

@@ -15,7 +15,7 @@ from pullpush.config import Config
 from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.concurrency import TRANSIENT_ERRORS, gather_all, race, start_task
 from pullpush.protocol.messages import PrepareReply, PrepareRequest, ReplicaStatus
-from pullpush.protocol.model_file import load_model
+from pullpush.protocol.model_file import load_initial_model
 from pullpush.protocol.model_state import ModelState, Slicing
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.protocol.sources import ReplicaSource, get_blob_path
@@ -168,10 +168,10 @@ class Replica(Service):
 
         def store_initial_model() -> None:
             assert record.manifest is not None
-            path = self.config.resolve_path(self.config.run.initial_model)
+            path = self.config.initial_model_path
             state = ModelState(Slicing(record.manifest))
             try:
-                state.load_tensors(load_model(path)[0])
+                state.load_tensors(load_initial_model(path)[0])
                 state.check_hash(record.commit)
             except (KeyError, ValueError, IntegrityError):
                 raise PullPushError(f"{path} differs from the leader's copy") from None

@@ -66,7 +66,7 @@ def write_bundles(config: Config) -> dict[str, Path]:
     host_credentials = list_host_credentials(config)
     if invalid := next((host for host in host_credentials if not re.fullmatch(r"[\w:][\w.:-]*", host, re.ASCII)), None):
         raise ConfigError(f"{config.path}: host = {invalid!r} is not a host name or an IP address")
-    source = config.resolve_path(config.run.credentials_directory)
+    source = config.credentials_directory
     _remove_outdated_certificates(config, source)
     create_credentials(config)
     if not (source / RUN_ID_FILE_NAME).exists():
@@ -89,7 +89,7 @@ def write_bundles(config: Config) -> dict[str, Path]:
         for name in host_credentials[host]:
             _copy_file(source / name, credentials / name, 0o600)
         if host in model_hosts:
-            _copy_file(config.resolve_path(config.run.initial_model), directory / run.initial_model, 0o644)
+            _copy_file(config.initial_model_path, directory / run.initial_model, 0o644)
     first, *others = (directory / CLUSTER_FILE_NAME for directory in bundles.values())
     replace(config.document, run=run).save(first)
     for path in others:

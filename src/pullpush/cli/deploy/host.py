@@ -32,7 +32,7 @@ _LISTED_HOST_COUNT = 8
 def select_host(config: Config, host: str | None) -> str:
     """Returns `host` if the cluster file has it, or by default the only host whose credentials are all here."""
     required_files = list_host_credentials(config)
-    directory = config.resolve_path(config.run.credentials_directory)
+    directory = config.credentials_directory
     present = {path.name for path in directory.glob("*")}
     candidates = [host] if host else [each for each, names in required_files.items() if names <= present]
     if len(candidates) == 1 and candidates[0] in required_files:
@@ -98,7 +98,7 @@ def _get_lock_path(config: Config, host: str, command_name: str) -> Path:
 
 def _claim_data_directory(config: Config) -> None:
     """Copies the bundle's run id into the data directory. Raises ConfigError if that has another one."""
-    source = config.resolve_path(config.run.credentials_directory, RUN_ID_FILE_NAME)
+    source = config.credentials_directory / RUN_ID_FILE_NAME
     path = config.resolve_path(config.run.data_directory, RUN_ID_FILE_NAME)
     if not source.exists():  # Only `init` writes one.
         return

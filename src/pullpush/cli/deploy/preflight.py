@@ -20,9 +20,9 @@ from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol.credentials import OPERATOR
-from pullpush.protocol.layout import Layout, describe_arrays
+from pullpush.protocol.layout import Layout
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.model_file import load_model
+from pullpush.protocol.model_file import load_initial_model
 from pullpush.protocol.transport import Transport
 
 _EXPIRY_WARNING = timedelta(days=30)
@@ -45,8 +45,7 @@ class Finding(Struct, frozen=True):
 def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
     """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to be ready."""
     with Client(config.path, timeout_seconds=0) as client:
-        tensors, specs = load_model(config.resolve_path(config.run.initial_model))
-        layout, deadline = Layout(specs or describe_arrays(tensors)), time.monotonic() + wait_seconds
+        layout, deadline = load_initial_model(config.initial_model_path)[1], time.monotonic() + wait_seconds
         while not (survey := asyncio.run(survey_servers(config))).is_ready and time.monotonic() < deadline:
             time.sleep(1)
         heads = [status.head for status in survey.replicas.values() if status.head]
@@ -117,7 +116,7 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
 
 def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
     """Reports the earliest expiry among the certificates on this machine."""
-    paths = sorted(config.resolve_path(config.run.credentials_directory).glob("*.pem"))
+    paths = sorted(config.credentials_directory.glob("*.pem"))
     if expiries := {path.name: load_certificate(path).not_valid_after_utc for path in paths}:
         name, expiry = min(expiries.items(), key=lambda item: item[1])
         end = max(now, config.run.finish_by or now)

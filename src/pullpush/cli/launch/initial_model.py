@@ -13,7 +13,7 @@ from pullpush.cli.launch.topology import get_worker_environment
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays, is_floating
-from pullpush.protocol.model_file import load_model, save_model
+from pullpush.protocol.model_file import load_initial_model, load_model, save_model
 from pullpush.protocol.model_state import compute_model_hash
 from pullpush.protocol.records import Record
 
@@ -31,12 +31,12 @@ def write_initial_model(
             f"{warm_start} was not written by pullpush, so it does not say which tensors are parameters; "
             "also give the training command after `--`"
         )
-    save_model(config.resolve_path(config.run.initial_model), conform_tensors(values, specs, str(warm_start)), specs)
+    save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
 
 
 def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None) -> None:
     """Writes `run.initial_model` if it is missing. An existing one is kept, because a run may have started from it."""
-    path = config.resolve_path(config.run.initial_model)
+    path = config.initial_model_path
     if not path.exists():
         if not command and not warm_start:
             raise ConfigError(f"{path} is missing; give the training command after `--`, or --initial-model")
@@ -53,8 +53,8 @@ def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Pa
 
 def check_initial_model(config: Config, first_record: Record) -> None:
     """Raises ConfigError unless round 0 on the servers is `run.initial_model`, if this machine has that file."""
-    path = config.resolve_path(config.run.initial_model)
-    if path.exists() and compute_model_hash(load_model(path)[0]) != first_record.commit.model_hash:
+    path = config.initial_model_path
+    if path.exists() and compute_model_hash(load_initial_model(path)[0]) != first_record.commit.model_hash:
         raise ConfigError(
             f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
             "stop them, and copy the bundles to new directories"

@@ -37,7 +37,7 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
         specs, arrays = describe_tensors(tensors), {name: convert_to_array(each) for name, each in tensors.items()}
         if options.warm_start:
             arrays = conform_tensors(load_model(options.warm_start)[0], specs, str(options.warm_start))
-        save_model(config.resolve_path(config.run.initial_model), arrays, specs)
+        save_model(config.initial_model_path, arrays, specs)
 
     with LocalRun.open(options, write_initial_model, task.shard_sizes) as run:
         path = run.config.path

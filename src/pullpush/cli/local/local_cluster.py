@@ -83,7 +83,7 @@ class LocalCluster:
     def __init__(self, config: Config, ports: PortReservations | None = None) -> None:
         self.config = config
         self.log_directory = config.resolve_path("logs")
-        self.initial_model_path = config.resolve_path(config.run.initial_model)
+        self.initial_model_path = config.initial_model_path
         self.processes = {
             name: create_server_process(config, name, self.log_directory / f"{name}.log") for name in config.servers
         }
