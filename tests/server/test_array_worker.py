@@ -19,14 +19,15 @@ def cluster(tmp_path):
         yield cluster
 
 
-def test_steps_beyond_local_steps_count_as_local_steps(cluster):
+@pytest.mark.parametrize(("step_count", "expected"), [(12, 10), (np.int64(9), 9)])
+def test_step_count_is_sent_as_an_int_up_to_local_steps(cluster, step_count, expected):
     cluster.start()
     with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
         worker.begin_round()
         worker.parameters += 1
-        assert worker.finish_round(12, 1.0).is_included
+        assert worker.finish_round(step_count, 1.0).is_included
     with pullpush.Client(cluster.config.path) as client:
-        assert [each.steps for each in client.get_head().sealed] == [10]
+        assert [each.steps for each in client.get_head().sealed] == [expected]
 
 
 def test_index_that_differs_from_the_launchers_is_refused(cluster, monkeypatch):

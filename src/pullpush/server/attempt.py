@@ -55,6 +55,7 @@ class Attempt:
         placement: Placement,
         contributions: Mapping[int, Contribution],
         history: Floats,
+        round_seconds: float,
     ) -> None:
         self.id, self.round = create_attempt_id(epoch), parent.round + 1
         self._config, self._slicing, self._parent, self.placement = config, slicing, parent, placement
@@ -74,9 +75,10 @@ class Attempt:
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.weighing.weights[has_weight]
         self._history_bytes = self.weighing.history.tobytes()
-        self._coefficients = get_outer_coefficients(
-            config.algorithm, parent.commit.schedule_round + 1, config.run.rounds
-        )
+        run = config.run
+        seconds_left = run.finish_by.timestamp() - time.time() if run.finish_by else None
+        self._schedule_round = advance_schedule(parent.commit.schedule_round, run.rounds, seconds_left, round_seconds)
+        self._coefficients = get_outer_coefficients(config.algorithm, self._schedule_round, run.rounds)
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
@@ -115,13 +117,9 @@ class Attempt:
             filter_history=self._history_bytes,
         )
 
-    def create_record(
-        self, reply: PrepareReply, refusals: Mapping[int, str], revoked: frozenset[int], round_seconds: float
-    ) -> Record:
+    def create_record(self, reply: PrepareReply, refusals: Mapping[int, str], revoked: frozenset[int]) -> Record:
         """Returns the record to commit, once a majority of replicas has given `reply`."""
-        run, parent, (rate, momentum) = self._config.run, self._parent.commit, self._coefficients
-        seconds_left = run.finish_by.timestamp() - time.time() if run.finish_by else None
-        schedule_round = advance_schedule(parent.schedule_round, run.rounds, seconds_left, round_seconds)
+        parent, (rate, momentum) = self._parent.commit, self._coefficients
         commit = Commit(
             round=self.round,
             attempt=self.id,
@@ -132,8 +130,8 @@ class Attempt:
             outer_rate=rate,
             outer_momentum=momentum,
             spread=self.weighing.spread,
-            schedule_round=schedule_round,
-            is_final=schedule_round >= run.rounds,
+            schedule_round=self._schedule_round,
+            is_final=self._schedule_round >= self._config.run.rounds,
         )
         sealed = (
             SealedContribution(

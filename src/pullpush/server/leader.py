@@ -218,7 +218,8 @@ class Leader:
         while True:
             await self._wait_for_seal()
             self._sealed_at = time.monotonic()
-            inputs = run.head, state.placement, dict(state.contributions), run.history
+            round_seconds = statistics.median([*self._round_seconds, self._sealed_at - self._opened_at])
+            inputs = run.head, state.placement, dict(state.contributions), run.history, round_seconds
             attempt = await asyncio.to_thread(Attempt, self._config, run.slicing, self._epoch, *inputs)
             weighed_at = time.monotonic()
             if len(attempt.contributors) < self._config.quorum:
@@ -227,8 +228,7 @@ class Leader:
                 break
         stored_at = time.monotonic()
         self._reason = f"committing round {attempt.round} in the commit log"
-        round_seconds = statistics.median([*self._round_seconds, stored_at - self._opened_at])
-        record = attempt.create_record(reply, state.refusals, run.revoked, round_seconds)
+        record = attempt.create_record(reply, state.refusals, run.revoked)
         earlier_nonces = {worker: nonce for worker, nonce in run.sealed_nonces.items() if worker not in attempt.sealed}
         record = msgspec.structs.replace(record, earlier_nonces=earlier_nonces)
         await commit_record(self._log, self._replicas, self._epoch, run.head, record)

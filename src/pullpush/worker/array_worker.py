@@ -1,6 +1,7 @@
 """The worker's round loop on flat NumPy arrays."""
 
 import logging
+import operator
 import os
 import secrets
 import statistics
@@ -20,7 +21,7 @@ from pullpush.protocol.concurrency import LoopThread
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.messages import ContributionHeader, JoinReply, WorkerReport
 from pullpush.protocol.model_file import save_model
-from pullpush.protocol.model_state import ModelState, Slicing, compute_model_hash
+from pullpush.protocol.model_state import ModelState, Slicing
 from pullpush.protocol.records import Commit
 from pullpush.worker.connection import Connection
 
@@ -142,7 +143,8 @@ class ArrayWorker:
         if self._round is None or self._round.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
         number, stopped_at = self._round.number, time.monotonic()
-        step_count = min(step_count, self.config.run.local_steps)  # A loop with several steps per batch can pass H.
+        # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
+        step_count = min(operator.index(step_count), self.config.run.local_steps)
         train_seconds, refusal, self._nonce = stopped_at - self._started_at, None, None
         if not self._is_superseded():
             names = [spec.name for spec in self.layout.get_specs("parameter")]
@@ -197,10 +199,7 @@ class ArrayWorker:
         self.verified_commit: Commit
         # A worker that was built with the same seed as round 0 need not download it.
         self._state.load_tensors(tensors)
-        if (
-            reply.commits[0].round == 0
-            and compute_model_hash(self._state.get_tensors()) == reply.first_commit.model_hash
-        ):
+        if reply.commits[0].round == 0 and self._state.compute_hash() == reply.first_commit.model_hash:
             self._replay(reply.commits)
         else:
             self._load_snapshot(reply)
