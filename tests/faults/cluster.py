@@ -167,9 +167,11 @@ class FaultCluster:
         """
         names = [prefix] if prefix in self.processes else self.get_names(prefix)
         controls = {name: self.processes[name].control for name in names}
+        # Decided before arming: a SIGCONT sent to a running process would resume it if it reached the point first.
+        is_inactive = prefix in self.processes and (not self.processes[prefix].is_running or self.is_paused(prefix))
         for control in controls.values():
             control.point = point.encode()
-        self.start(*self.processes.keys() & {prefix})
+        self.start(*[prefix] * is_inactive)
         stopped = self.wait_until(
             lambda: next((name for name in names if not controls[name].point), None), f"{prefix} reaches {point!r}"
         )

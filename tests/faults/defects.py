@@ -5,9 +5,11 @@ import dataclasses
 import math
 import os
 import threading
+import time
 
 import msgspec
 
+from pullpush import Client
 from pullpush.config import Config
 from pullpush.server import attempt
 from pullpush.server.aggregator import Aggregator
@@ -125,3 +127,21 @@ def hang_in_long_round(name):
     attempt.estimate_deadline = lambda headers: 1000.0
     if name == "worker-0":
         ArrayWorker.finish_round = finish_or_hang
+
+
+def delay_reread_past_run_end(name):
+    """reader-0 reads a model 1 s after the final commit, and lives 2 s longer than its main thread."""
+    get_model = Client.get_model
+
+    def get_model_late(self, round_number):
+        list(self.follow_commits())
+        time.sleep(1)
+        return get_model(self, round_number)
+
+    def delay_exit():
+        threading.main_thread().join()
+        time.sleep(2)
+
+    if name == "reader-0":
+        Client.get_model = get_model_late
+        threading.Thread(target=delay_exit).start()

@@ -148,6 +148,11 @@ def run_reader(config, history_directory, name, interval_seconds):
                 is_finished.wait(delay_seconds * random.uniform(0.5, 1.5))
 
     interval_counts = {poll_head: 1, poll_status: 3, poll_head_with_new_client: 5, reread_model: 15, follow_commits: 15}
-    for read, count in interval_counts.items():
-        threading.Thread(target=repeat_read, args=(read, count * interval_seconds), daemon=True).start()
-    is_finished.wait()
+    threads = [
+        threading.Thread(target=repeat_read, args=(read, count * interval_seconds), daemon=True)
+        for read, count in interval_counts.items()
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:  # Python's executors refuse work once the main thread has ended.
+        thread.join()
