@@ -17,6 +17,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol.concurrency import RETRY_SECONDS, LoopThread, gather_all, start_task
 from pullpush.protocol.credentials import OPERATOR
+from pullpush.protocol.failure_file import read_failure_file
 from pullpush.protocol.head import read_live_head, read_stored_head
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
@@ -36,18 +37,9 @@ from pullpush.protocol.transport import Transport
 if TYPE_CHECKING:
     from pullpush.protocol.model_state import ModelState
 
-FAILURE_FILE_NAME = "failure.txt"
-"""Beside the cluster file: why `demo`, `run` or `wait` gave up. It outlives the servers, which do not store that."""
 _FAILURE_POLL_SECONDS = 2.0
 
 _Result = TypeVar("_Result")
-
-
-def read_failure_file(config: Config) -> str | None:
-    """Returns the reason for which the run's last launcher gave up, if it did."""
-    with contextlib.suppress(FileNotFoundError):
-        return config.resolve_path(FAILURE_FILE_NAME).read_text("utf-8").strip()
-    return None
 
 
 class Client:
@@ -209,7 +201,7 @@ class Client:
         with contextlib.suppress(UnavailableError):
             status = self.get_status()
             return status.reason if status.state == "failed" else None
-        return read_failure_file(self.config) if self.config else None
+        return read_failure_file(self.config.path.parent) if self.config else None
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Returns each replica's status, or None for one that does not answer."""

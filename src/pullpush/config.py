@@ -155,7 +155,7 @@ class Config:
     @property
     def replica_majority(self) -> int:
         """The number of replicas that must store a round."""
-        return len(self.get_servers("replica")) // 2 + 1
+        return self.get_required_count("replica")
 
     @property
     def is_single_host(self) -> bool:
@@ -165,6 +165,10 @@ class Config:
     def get_servers(self, role: Role) -> list[ServerSpec]:
         """Returns the servers of one role, in file order."""
         return [server for server in self.servers.values() if server.role == role]
+
+    def get_required_count(self, role: Role) -> int:
+        """Returns how many servers of one role must be up for a round to commit."""
+        return len(self.get_servers(role)) // 2 + 1 if role in ("replica", "etcd") else 1
 
     def resolve_path(self, *parts: str) -> Path:
         """Returns a path of the cluster file as an absolute one."""

@@ -232,3 +232,10 @@ def test_host_commands_name_their_problem(init_arguments):
         (["status", worker_file], 2, "not a bundle's"),
     ]:
         assert expected_text in run_pullpush(*arguments, expected_code=expected_code).stderr
+
+
+def test_init_takes_a_new_directory_for_its_cluster_file(tmp_path):
+    hosts = ["--servers", "a=127.0.0.1", "--workers", "a=127.0.0.1"]
+    result = run_pullpush("init", "night/", *hosts, "--rounds", 1, "--json", "--", *SCRIPT, cwd=tmp_path)
+    assert json.loads(result.stdout)["cluster_file"] == str(tmp_path / "night" / "cluster.toml")
+    assert [path.name for path in tmp_path.iterdir()] == ["night"]

@@ -14,6 +14,7 @@ from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.etcd_member import request_reset
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
+from pullpush.protocol.transport import is_listening
 from tests.cli.commands import run_pullpush, wait_until
 
 TENSORS = {"weight": np.zeros(300, np.float32)}
@@ -73,7 +74,7 @@ def test_member_keeps_its_id_and_data_if_the_others_have_no_quorum(cluster):
     name, old_id = find_follower(cluster)
     cluster.stop()
     cluster.processes[name].start()
-    wait_until(lambda: EtcdGateway.is_listening(cluster.config.servers[name]))
+    wait_until(lambda: is_listening(cluster.config.servers[name]))
     cluster.start()
     assert get_status(cluster, name)["header"]["member_id"] == old_id
     assert commit_round(cluster) == 2
@@ -160,7 +161,7 @@ def test_member_waits_for_a_port_that_its_killed_predecessor_still_holds(cluster
     name, old_id = find_follower(cluster)
     server, process = cluster.config.servers[name], cluster.processes[name]
     process.kill()
-    wait_until(lambda: not EtcdGateway.is_listening(server))
+    wait_until(lambda: not is_listening(server))
     with socket.create_server((server.host, server.port)):
         process.start()
         assert process.wait(5) is None

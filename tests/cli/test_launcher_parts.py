@@ -10,9 +10,9 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
+from pullpush.cli.launch.finish_by import parse_finish_by
 from pullpush.cli.launch.initial_model import conform_tensors
 from pullpush.cli.launch.supervisor import Supervisor
-from pullpush.cli.local.launch_record import parse_finish_by
 from pullpush.cli.local.local_cluster import LOOPBACK, PortReservations, plan_worker_groups
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import TensorSpec

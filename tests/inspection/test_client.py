@@ -5,9 +5,9 @@ import pytest
 import torch
 
 import pullpush
-from pullpush.cli.inspection.monitor import write_failure_file
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
+from pullpush.protocol.failure_file import write_failure_file
 from tests.cli.commands import run_pullpush
 
 

@@ -1,6 +1,5 @@
 """The commands that deploy a run on several hosts. Each imports what it needs, to start quickly."""
 
-import json
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -8,8 +7,7 @@ from typing import Annotated
 import typer
 
 from pullpush.algorithm.settings import Rule
-from pullpush.cli.inspect_commands import AsJson, print_result
-from pullpush.cli.run_commands import ClusterFilePath, Command, FinishBy, InitialModel, Quorum
+from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
 from pullpush.config import MAX_WORKER_COUNT, Config
 from pullpush.errors import ConfigError
 
@@ -46,13 +44,14 @@ def init(
     bundles = write_bundles(config)
     for path in sorted(set(config.resolve_path("bundles").iterdir()) - set(bundles.values())):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
-    if as_json:
-        print(json.dumps({"cluster_file": str(config.path), "bundles": {host: str(bundles[host]) for host in bundles}}))
-        return
-    print(f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {config.quorum}")
-    print(f"Wrote {len(bundles)} bundles to {cluster_file.parent / 'bundles'}; copy each one to its host and run there")
-    print("  pullpush server cluster.toml                        (server hosts)")
-    print("  pullpush workers cluster.toml -- python train.py    (worker hosts)")
+    text = (
+        f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {config.quorum}\n"
+        f"Wrote {len(bundles)} bundles to {cluster_file.parent / 'bundles'}; copy each one to its host and run there\n"
+        "  pullpush server cluster.toml                        (server hosts)\n"
+        "  pullpush workers cluster.toml -- python train.py    (worker hosts)"
+    )
+    directories = {host: str(directory) for host, directory in bundles.items()}
+    print_result(as_json, {"cluster_file": str(config.path), "bundles": directories}, text)
 
 
 def check(

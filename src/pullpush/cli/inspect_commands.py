@@ -1,7 +1,6 @@
 """The commands that inspect or operate a live or finished run. Each imports what it needs, to start quickly."""
 
 import contextlib
-import json
 import re
 import sys
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from pullpush.cli.options import AsJson, print_result
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError
 
@@ -20,7 +20,6 @@ if TYPE_CHECKING:
     from pullpush.protocol.records import Record
 
 RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory or an archive.")]
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 _DEFAULT_RUN = Path(CLUSTER_FILE_NAME)
 
 
@@ -159,13 +158,6 @@ def _explain_write_errors(path: Path) -> Iterator[None]:
         raise ConfigError(f"{path} cannot be written: {error.strerror}") from None
 
 
-def print_result(as_json: bool, document: object, text: str) -> None:
-    """Prints a command's result, as JSON or as text."""
-    import msgspec
-
-    print(json.dumps(msgspec.to_builtins(document)) if as_json else text, flush=True)
-
-
 def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> None:
     document = {"round": record.round, "model_hash": record.commit.model_hash, "is_final": record.commit.is_final}
     print_result(as_json, document | fields, f"{text}; model hash {record.commit.model_hash}")
@@ -173,7 +165,7 @@ def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> 
 
 def _format_record(record: "Record") -> str:
     remarks = {
-        "filtered": [f"#{each.worker}" for each in record.sealed if each.trust == 0],
+        "filtered": [f"#{worker}" for worker in record.filtered],
         "under half weight": [f"#{each.worker}" for each in record.sealed if 0 < each.trust < 0.5],
         "refused": [f"#{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
     }

@@ -1,6 +1,5 @@
 """The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
 
-import json
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -8,28 +7,16 @@ import typer
 
 from pullpush.algorithm.settings import Rule
 from pullpush.cli.exit_codes import OverdueError
-from pullpush.cli.inspect_commands import AsJson
-from pullpush.config import CLUSTER_FILE_NAME, MAX_WORKER_COUNT
+from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
+from pullpush.config import MAX_WORKER_COUNT
+from pullpush.protocol.failure_file import write_failure_file
 
-
-def _find_cluster_file(path: Path) -> Path:
-    return path / CLUSTER_FILE_NAME if path.is_dir() else path
-
-
-ClusterFilePath = Annotated[
-    Path,
-    typer.Argument(metavar="CLUSTER_FILE", callback=_find_cluster_file, help="The cluster file, or its directory."),
-]
-Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
-Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
-FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
-InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
 OutputDirectory = Annotated[Path | None, typer.Option(help="By default a directory in runs/ named after the options.")]
 
@@ -140,8 +127,6 @@ def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
-    from pullpush.cli.inspection.monitor import write_failure_file
-
     formats = {
         "rounds": "{} rounds",
         "wall_seconds": "{:.1f} s",
@@ -153,7 +138,7 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
     lines = [figures, f"Model:  {directory / 'model.safetensors'}", f"Hash:   {summary['model_hash']}"]
     if "report" in summary:
         lines.append(f"Report: {summary['report']}")
-    print(json.dumps(summary | {"output_directory": str(directory)}) if as_json else "\n".join(lines), flush=True)
+    print_result(as_json, summary | {"output_directory": str(directory)}, "\n".join(lines))
     if not summary["is_final"]:
         write_failure_file(directory, "finish_by passed before the last round")
         raise OverdueError(

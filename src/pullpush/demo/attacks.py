@@ -1,6 +1,6 @@
 """Attacks that a Byzantine worker can run alone, knowing only its own data and model.
 
-Colluding attacks that read the honest updates are in benchmarks/attacks.py.
+Colluding attacks that read the honest updates are in benchmarks/colluding_attacks.py.
 """
 
 from typing import TypeVar

@@ -88,7 +88,9 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
     def write_secret(name: str, content: bytes) -> None:
         write_durably(directory / name, [content], 0o600)
 
-    def issue(name: str, authority: str | None, extensions: list[x509.ExtensionType]) -> tuple[bytes, bytes]:
+    def issue_certificate(
+        name: str, authority: str | None, extensions: list[x509.ExtensionType]
+    ) -> tuple[bytes, bytes]:
         key = signer = ec.generate_private_key(ec.SECP256R1())
         if authority:
             loaded = serialization.load_pem_private_key((directory / f"{authority}.key").read_bytes(), None)
@@ -102,7 +104,7 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
         key_bytes = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
         return builder.sign(signer, hashes.SHA256()).public_bytes(pem), key_bytes
 
-    def name_host(host: str) -> x509.GeneralName:
+    def create_host_name(host: str) -> x509.GeneralName:
         try:
             return x509.IPAddress(ipaddress.ip_address(host))
         except ValueError:
@@ -110,7 +112,7 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
 
     for authority in (AUTHORITY, ETCD_AUTHORITY):
         if not (directory / f"{authority}.pem").exists():
-            certificate, key = issue(authority, None, [])
+            certificate, key = issue_certificate(authority, None, [])
             write_secret(f"{authority}.key", key)
             write_secret(f"{authority}.pem", certificate)
     if not (directory / SKETCH_SEED_FILE).exists():
@@ -125,9 +127,10 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
         if identity in hosts:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
             extensions.append(
-                x509.SubjectAlternativeName([x509.DNSName(identity.dns_name), name_host(hosts[identity])])
+                x509.SubjectAlternativeName([x509.DNSName(identity.dns_name), create_host_name(hosts[identity])])
             )
         extensions.append(x509.ExtendedKeyUsage(usages))
         write_secret(
-            identity.file_name, b"".join(issue(f"{identity.role}:{identity.name}", identity.authority, extensions))
+            identity.file_name,
+            b"".join(issue_certificate(f"{identity.role}:{identity.name}", identity.authority, extensions)),
         )

@@ -137,8 +137,8 @@ class Layout:
         expected, actual = {spec.name: spec for spec in self.specs}, {spec.name: spec for spec in specs}
         for name in expected | actual:
             if expected.get(name) != actual.get(name):
-                ours, theirs = (each.get(name, f"no tensor {name!r}") for each in (actual, expected))
-                raise ConfigError(f"this model differs from the run's: it has {ours} where the run has {theirs}")
+                found, required = (each.get(name, f"no tensor {name!r}") for each in (actual, expected))
+                raise ConfigError(f"this model differs from the run's: it has {found} where the run has {required}")
 
 
 def _get_byte_count(spec: TensorSpec) -> int:

@@ -9,7 +9,7 @@ from pullpush.protocol.transport import Transport
 
 _STREAM_COUNT = 4
 _STREAM_SIZES = (2**16, 2**18, 2**20, 2**22, 2**24)
-_ENOUGH_SECONDS = 1.0
+_TARGET_SECONDS = 1.0
 
 
 async def measure_link_rate(transport: Transport, server: str) -> float:
@@ -25,6 +25,6 @@ async def measure_link_rate(transport: Transport, server: str) -> float:
     for size in _STREAM_SIZES:
         seconds = await send(size)
         rate = max(rate, _STREAM_COUNT * size / seconds)
-        if seconds > _ENOUGH_SECONDS:
+        if seconds > _TARGET_SECONDS:
             break
     return rate

@@ -96,6 +96,11 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
         """The round number."""
         return self.commit.round
 
+    @property
+    def filtered(self) -> list[int]:
+        """The workers of the sealed set that got no weight."""
+        return [each.worker for each in self.sealed if each.trust == 0]
+
 
 class RoundTimings(Struct, frozen=True, kw_only=True):
     """Where a round's time went. Stored without fsync after the commit, so a crash can leave a round without it."""

@@ -16,7 +16,7 @@ import numpy as np
 from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.config import Config
+from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.credentials import Identity, create_tls_context
 from pullpush.protocol.messages import PROTOCOL_VERSION
@@ -53,6 +53,18 @@ def enable_dead_peer_detection(connection: socket.socket) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 3)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TCP_TIMEOUT_SECONDS * 1000)
+
+
+def create_listener(host: str, port: int) -> socket.socket:
+    """Returns a listening socket. Raises OSError if the address cannot be bound."""
+    return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+
+
+def is_listening(server: ServerSpec) -> bool:
+    """Returns whether the server's port accepts a connection, as that of etcd does even without a quorum."""
+    with contextlib.suppress(OSError), socket.create_connection((server.host, server.port), timeout=3):
+        return True
+    return False
 
 
 def _create_socket(address: tuple[Any, ...]) -> socket.socket:
@@ -164,7 +176,7 @@ class Transport:
             except (OSError, ConfigError) as error:
                 _logger.warning("ignoring the changed cluster file: %s", error)
 
-    def _address(self, server: str, path: str) -> dict[str, Any]:
+    def _get_address(self, server: str, path: str) -> dict[str, Any]:
         if (spec := self.config.servers.get(server)) is None:
             raise UnavailableError(f"{server} is not in {self.config.path}")
         url = URL.build(scheme="https", host=spec.host, port=spec.port, path=path)
@@ -189,7 +201,7 @@ class Transport:
         timeout = aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_seconds)
         headers = {"Content-Length": str(len(body)), **(headers or {})}
         with _translate_errors(server):
-            address = self._address(server, path)
+            address = self._get_address(server, path)
             async with self._session.post(**address, data=data, headers=headers, timeout=timeout) as response:
                 if response.status == 409:
                     raise RefusedError(*msgspec.json.decode(await response.read(), type=tuple[str, str]))
@@ -223,7 +235,7 @@ class Transport:
         """Opens a WebSocket."""
         with _translate_errors(server):
             async with self._session.ws_connect(
-                **self._address(server, path),
+                **self._get_address(server, path),
                 heartbeat=WEBSOCKET_PING_SECONDS,
                 max_msg_size=MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=0.2),

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import ssl
 import time
 from abc import ABC, abstractmethod
@@ -30,6 +29,7 @@ from pullpush.protocol.transport import (
     WEBSOCKET_PING_SECONDS,
     Stream,
     Transport,
+    create_listener,
     enable_dead_peer_detection,
     iterate_chunks,
     read_into,
@@ -148,7 +148,7 @@ class Service(ABC):
         context.num_tickets = 0
         address = self.spec.listen_host or self.spec.host, self.spec.listen_port or self.spec.port
         try:
-            listener = socket.create_server(address, family=socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+            listener = create_listener(*address)
         except OSError as error:
             raise ConfigError(f"{self.name} cannot listen on {address[0]}:{address[1]}: {error.strerror}") from None
         enable_dead_peer_detection(listener)

@@ -171,8 +171,7 @@ class Worker:
         store_local_model(self._model, self.array_worker)
         if self._on_round_end:
             self._on_round_end(self.array_worker)
-        step_count = min(self.step_count, self.config.run.local_steps)  # The last batch may have had several steps.
-        outcome = self.array_worker.finish_round(step_count, self._correction.get_learning_rate_sums())
+        outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
         if outcome.reason == "non-finite":
             self._reset_optimizer()
 

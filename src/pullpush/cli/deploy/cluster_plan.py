@@ -12,8 +12,8 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import Rule
+from pullpush.cli.launch.finish_by import parse_finish_by
 from pullpush.cli.launch.topology import plan_servers
-from pullpush.cli.local.launch_record import parse_finish_by
 from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
 from pullpush.protocol.files import create_directory

@@ -25,6 +25,7 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.protocol.credentials import get_credentials_path
 from pullpush.protocol.files import write_durably
+from pullpush.protocol.transport import create_listener
 
 _LISTED_HOST_COUNT = 8
 
@@ -116,7 +117,7 @@ def _check_ports(server: ServerSpec) -> None:
     address = server.listen_host or server.host
     for port in filter(None, (server.listen_port or server.port, server.peer_port)):
         try:
-            socket.create_server((address, port), family=socket.AF_INET6 if ":" in address else socket.AF_INET).close()
+            create_listener(address, port).close()
         except OSError as error:
             if error.errno == errno.EADDRINUSE:  # Not a ConfigError, after which a service manager would give up.
                 raise PullPushError(

@@ -85,8 +85,7 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
         problems = []
         roles: tuple[Role, ...] = ("replica", "etcd", "coordinator", "aggregator")
         for role in roles:
-            servers = config.get_servers(role)
-            required_count = len(servers) // 2 + 1 if role in ("replica", "etcd") else 1
+            servers, required_count = config.get_servers(role), config.get_required_count(role)
             if servers and (count := sum(server.site != site for server in servers)) < required_count:
                 problems.append(f"{count} of {len(servers)} {role} servers ({required_count} needed)")
         remaining_count = site_sizes.total() - site_sizes[site]

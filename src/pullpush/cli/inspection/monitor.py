@@ -6,7 +6,6 @@ import threading
 import time
 from collections.abc import Callable, Collection
 from datetime import UTC, datetime
-from pathlib import Path
 from typing import Self
 
 from rich.console import Console
@@ -15,9 +14,10 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.run_files import RunFiles
 from pullpush.cli.launch.supervisor import POLL_SECONDS
-from pullpush.client import FAILURE_FILE_NAME, Client
+from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError
+from pullpush.protocol.failure_file import remove_failure_file, write_failure_file
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.records import Record
 
@@ -31,12 +31,6 @@ console = Console(stderr=True, markup=False, highlight=False, emoji=False)
 def print_message(message: str) -> None:
     """Prints a line on standard error, above the progress bar if there is one."""
     console.print(message, soft_wrap=True)
-
-
-def write_failure_file(directory: Path, reason: str) -> None:
-    """Tells the run's readers that no more rounds will follow."""
-    with contextlib.suppress(OSError):  # A full disk must not hide the error itself.
-        (directory / FAILURE_FILE_NAME).write_text(reason + "\n", "utf-8")
 
 
 class RunMonitor:
@@ -64,7 +58,7 @@ class RunMonitor:
         self._task = self._progress.add_task("starting", total=config.run.rounds)
 
     def __enter__(self) -> Self:
-        self.config.resolve_path(FAILURE_FILE_NAME).unlink(missing_ok=True)
+        remove_failure_file(self.config.path.parent)
         self._progress.start()
         for function in (self._follow_commits, self._poll_status):
             threading.Thread(target=self._run_reader, args=[function], daemon=True).start()
@@ -123,7 +117,7 @@ class RunMonitor:
             print_message(self._reason)
 
     def _describe_round(self, record: Record) -> str:
-        filtered = [str(each.worker) for each in record.sealed if each.trust == 0]
+        filtered = list(map(str, record.filtered))
         listed = f" (#{' #'.join(filtered)})" if 0 < len(filtered) <= _LISTED_WORKER_COUNT else ""
         counts = f"contributors {len(record.contributors)}/{self.config.worker_count}  filtered {len(filtered)}{listed}"
         skipped_count = record.commit.schedule_round - record.round

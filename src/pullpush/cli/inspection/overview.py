@@ -11,9 +11,10 @@ from msgspec import Struct
 from pullpush.cli.inspection.history import LEFT_OUT_WINDOW, History, LeftOutWorker, describe_left_out_workers
 from pullpush.cli.inspection.run_files import RunFiles
 from pullpush.cli.inspection.survey import survey_servers
-from pullpush.client import Client, read_failure_file
+from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
+from pullpush.protocol.failure_file import read_failure_file
 from pullpush.protocol.messages import RunStatus
 
 STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
@@ -97,7 +98,7 @@ def _ask_servers(overview: Overview, client: Client, config: Config) -> None:
         try:
             overview.leader = client.get_status()
         except UnavailableError as error:
-            failure = read_failure_file(config)
+            failure = read_failure_file(config.path.parent)
             overview.state, overview.reason = ("failed", failure) if failure else ("no-leader", str(error))
     survey, overview.finish_by = pending_survey.result(), config.run.finish_by
     unreachable = set(survey.problems)

@@ -24,7 +24,7 @@ def describe_record(record: Record) -> dict[str, Any]:
         "quorum": record.quorum,
         "spread": record.commit.spread,
         "contributors": record.contributors,
-        "filtered": [each.worker for each in record.sealed if each.trust == 0],
+        "filtered": record.filtered,
         "down_weighted": {each.worker: float(f"{each.trust:.3g}") for each in record.sealed if 0 < each.trust < 0.9995},
         "refused": record.refusals,
     }

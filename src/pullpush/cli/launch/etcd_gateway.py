@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import itertools
 import json
-import socket
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -46,13 +45,6 @@ class EtcdGateway:
         """Returns whether `check_voting` passes."""
         with contextlib.suppress(UnavailableError):
             self.check_voting(member)
-            return True
-        return False
-
-    @staticmethod
-    def is_listening(member: ServerSpec) -> bool:
-        """Returns whether the member's client port accepts a connection, as it does even without a quorum."""
-        with contextlib.suppress(OSError), socket.create_connection((member.host, member.port), _TIMEOUT_SECONDS):
             return True
         return False
 

@@ -10,7 +10,6 @@ import contextlib
 import errno
 import secrets
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -31,7 +30,7 @@ from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.protocol import files
 from pullpush.protocol.credentials import Identity
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.transport import Transport
+from pullpush.protocol.transport import Transport, create_listener, is_listening
 
 MIN_FREE_BYTES = 256 * 2**20
 _POLL_SECONDS = 0.1
@@ -60,7 +59,7 @@ def _wait_for_free_port(host: str, port: int) -> None:
     deadline = time.monotonic() + _PORT_TIMEOUT_SECONDS
     while True:
         try:
-            return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+            return create_listener(host, port).close()
         except OSError as error:
             if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
                 raise
@@ -160,7 +159,7 @@ class EtcdMember:
     def _wait_for_election(self) -> ServerSpec | None:
         """Returns a peer with a quorum, if enough peers are up to elect a leader and soon do."""
         peers, deadline = self._list_peers(), time.monotonic() + _ELECTION_SECONDS
-        while 2 * sum(map(self._gateway.is_listening, peers)) > len(peers) + 1 and time.monotonic() < deadline:
+        while 2 * sum(map(is_listening, peers)) > len(peers) + 1 and time.monotonic() < deadline:
             if peer := self._find_quorum_peer():
                 return peer
             time.sleep(_POLL_SECONDS)

@@ -15,7 +15,7 @@ import msgspec
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.evaluator import evaluate_commits
 from pullpush.cli.launch.supervisor import Supervisor
-from pullpush.cli.launch.topology import MIN_WORKER_NICENESS, get_worker_niceness
+from pullpush.cli.launch.topology import MIN_WORKER_NICENESS, get_worker_name, get_worker_niceness
 from pullpush.config import Config
 from pullpush.demo.tasks import Task, create_task
 from pullpush.demo.training import Scenario, prepare_for_fork, train_worker
@@ -104,7 +104,7 @@ def run_fleet(config: Config, scenario: Scenario) -> None:
     niceness = get_worker_niceness(config.worker_count)
     for index in range(config.worker_count):
         function = functools.partial(train_worker, config, task, scenario, index)
-        processes.append(ForkedProcess(f"worker-{index}", function, niceness))
+        processes.append(ForkedProcess(get_worker_name(index), function, niceness))
     start_together(processes)
     Supervisor(processes, _report).run(tolerated_count=config.worker_count - config.quorum)
 

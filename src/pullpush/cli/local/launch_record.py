@@ -1,8 +1,6 @@
 """launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does."""
 
-import re
 from collections.abc import Mapping
-from datetime import datetime, time, timedelta
 from os.path import isfile
 from pathlib import Path
 from typing import Any
@@ -14,7 +12,6 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.files import compute_hash, write_durably
 
 FILE_NAME = "launch.json"
-_UNIT_SECONDS = {"h": 3600, "m": 60, "s": 1}
 
 
 class LaunchRecord(Struct, frozen=True, kw_only=True):
@@ -59,23 +56,3 @@ def compute_input_hashes(options: Mapping[str, Any]) -> dict[str, str]:
 def get_default_directory(command_name: str, options: Mapping[str, Any]) -> Path:
     """Returns a directory under runs/ that depends on every option that defines the run."""
     return Path("runs") / f"{command_name}-{compute_hash(msgspec.json.encode(options, order='sorted'))[:8]}"
-
-
-def parse_finish_by(text: str, now: datetime) -> datetime:
-    """Returns the time that `text` names: a duration (7h30m), the next local time of day (06:00) or an ISO time."""
-    try:
-        if re.fullmatch(r"(\d+(\.\d+)?[hms])+", text):
-            seconds = sum(float(count) * _UNIT_SECONDS[unit] for count, unit in re.findall(r"([\d.]+)(.)", text))
-            result = now + timedelta(seconds=seconds)
-        elif re.fullmatch(r"\d\d?:\d\d(:\d\d)?", text):
-            local_now = now.astimezone().replace(tzinfo=None)
-            today = datetime.combine(local_now.date(), time(*map(int, text.split(":"))))  # type: ignore[arg-type]
-            result = today + timedelta(days=today <= local_now)
-        else:
-            result = datetime.fromisoformat(text)
-        result = result.astimezone()
-    except (ValueError, OverflowError):
-        raise ConfigError(f"--finish-by {text}: expected a form like 7h30m, 06:00 or 2030-01-31T06:00+01:00") from None
-    if result <= now:
-        raise ConfigError(f"--finish-by {text} is in the past")
-    return result

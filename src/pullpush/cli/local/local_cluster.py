@@ -1,6 +1,5 @@
 """All servers of a run as processes on this machine, bound to loopback."""
 
-import contextlib
 import random
 import socket
 import string
@@ -16,6 +15,7 @@ from pullpush.cli.launch.topology import create_server_process, plan_servers
 from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import create_credentials
+from pullpush.protocol.transport import is_listening
 
 LOOPBACK = "127.0.0.1"
 SITE_NAMES = string.ascii_lowercase
@@ -154,8 +154,4 @@ class LocalCluster:
 
     def _is_ready(self, name: str) -> bool:
         server = self.config.servers[name]
-        if server.role == "etcd":
-            return EtcdGateway(self.config).is_voting(server)
-        with contextlib.suppress(OSError), socket.create_connection((server.host, server.port), timeout=1):
-            return True
-        return False
+        return EtcdGateway(self.config).is_voting(server) if server.role == "etcd" else is_listening(server)

@@ -16,10 +16,11 @@ from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.monitor import RunMonitor, print_message
 from pullpush.cli.inspection.summary import write_rounds_file, write_run_outputs
+from pullpush.cli.launch.finish_by import parse_finish_by
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
 from pullpush.cli.launch.topology import get_worker_name
-from pullpush.cli.local.launch_record import LaunchRecord, compute_input_hashes, get_default_directory, parse_finish_by
+from pullpush.cli.local.launch_record import LaunchRecord, compute_input_hashes, get_default_directory
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings
@@ -188,7 +189,7 @@ class LocalRun:
         for role in {self.config.servers[name].role for name in loops}:
             names = [server.name for server in self.config.get_servers(role)]
             failures = [loops[name] for name in names if name in loops]
-            if len(names) - len(failures) < (len(names) // 2 + 1 if role in ("replica", "etcd") else 1):
+            if len(names) - len(failures) < self.config.get_required_count(role):
                 raise create_crash_loop_error(failures)
 
     def _check_workers(self, workers: Supervisor, process_count: int) -> None:

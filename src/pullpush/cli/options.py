@@ -1,0 +1,32 @@
+"""The arguments and options that several groups of commands share, and the output that `--json` selects."""
+
+import json
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from pullpush.config import CLUSTER_FILE_NAME
+
+
+def _find_cluster_file(path: Path) -> Path:
+    """A path that does not exist yet, as for `init`, names a directory unless it has a suffix."""
+    is_directory = path.is_dir() or not (path.suffix or path.exists())
+    return path / CLUSTER_FILE_NAME if is_directory else path
+
+
+ClusterFilePath = Annotated[
+    Path,
+    typer.Argument(metavar="CLUSTER_FILE", callback=_find_cluster_file, help="The cluster file, or its directory."),
+]
+Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
+Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
+FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
+InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def print_result(as_json: bool, document: object, text: str) -> None:
+    """Prints a command's result, as JSON or as text."""
+    print(json.dumps(msgspec.to_builtins(document)) if as_json else text, flush=True)
