@@ -51,10 +51,10 @@ def plan_faults(seed, pattern, overlap_probability):
     return generator.sample(groups, len(groups)) + [[name] for name in last_names]
 
 
-def run_seed(directory, seed, plan, parameter_count):
+def run_seed(directory, seed, plan, **cluster_options):
     """Writes result.json. The directory keeps the logs and histories, and the disks only if there was a violation."""
     generator, network = random.Random(seed), Network(SITES)
-    with FaultCluster(directory, network=network, parameter_count=parameter_count) as cluster:
+    with FaultCluster(directory, network=network, **cluster_options) as cluster:
         group = ["start"]
         try:
             cluster.start_all()
@@ -108,12 +108,16 @@ def main(
     kind: str = typer.Option("", help="Only kinds of fault whose name matches this regular expression."),
     overlap_probability: float = typer.Option(0.25, help="That the next four faults are injected together."),
     parameter_count: int = typer.Option(1_200_000, help="The default gives each site a slice of three segments."),
+    replica_count: int = typer.Option(3, help="Also the number of etcd members."),
+    aggregator_count: int = 4,
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
     if seed is not None:
         plan = plan_faults(seed, kind, overlap_probability)
-        return run_seed(output_directory.absolute() / f"seed-{seed}", seed, plan, parameter_count)
+        directory = output_directory.absolute() / f"seed-{seed}"
+        server_counts = {"replica_count": replica_count, "aggregator_count": aggregator_count}
+        return run_seed(directory, seed, plan, parameter_count=parameter_count, **server_counts)
     set_benchmark_environment()
     output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(job_count) as pool:

@@ -45,6 +45,11 @@ def _choose_target(cluster, generator, role):
     return generator.choice(cluster.get_names(role))
 
 
+def _shuffle_names(cluster, generator, role):
+    names = cluster.get_names(role)
+    return generator.sample(names, len(names))
+
+
 def _apply_action(cluster, action, *names):
     if action == "pause":
         cluster.pause(*names)
@@ -153,8 +158,8 @@ def _shift_clocks(cluster, generator):
     yield site
 
 
-def _fill_disks(count, cluster, generator):
-    names = generator.sample(cluster.get_names("replica"), count)
+def _fill_disks(is_majority, cluster, generator):
+    names = generator.sample(cluster.get_names("replica"), cluster.config.replica_majority if is_majority else 1)
     for name in names:
         cluster.processes[name].control.is_disk_full = True
     yield " ".join(names)
@@ -172,16 +177,16 @@ def _empty_disk(role, cluster, generator):
 
 def _replace_all_disks(role, cluster, generator):
     cluster.wait_for_repairs()
-    for name in generator.sample(cluster.get_names(role), 3):
+    for name in _shuffle_names(cluster, generator, role):
         cluster.remove_disk(name)
         cluster.start(name)
         cluster.wait_until_healthy()
     yield role
 
 
-def _restore_old_disks(role, count, cluster, generator):
+def _restore_old_disks(role, is_every_disk, cluster, generator):
     cluster.wait_for_repairs()
-    names = generator.sample(cluster.get_names(role), count)
+    names = _shuffle_names(cluster, generator, role) if is_every_disk else generator.sample(cluster.get_names(role), 1)
     directories = [cluster.config.get_data_directory(name) for name in names]
     cluster.pause(*names)
     cluster.wait_until(lambda: all(map(cluster.is_paused, names)), f"{names} are paused")
@@ -204,7 +209,7 @@ def _reset_etcd(cluster, generator):
 
 def _orphan_record(cluster, generator):
     """One paused replica alone holds a record that the log then loses, and the others commit that round anew."""
-    holder, *others = generator.sample(cluster.get_names("replica"), 3)
+    holder, *others = _shuffle_names(cluster, generator, "replica")
     leader = cluster.get_leader()
     cluster.kill(*set(cluster.get_names("coordinator")) - {leader})
     cluster.stop_replicas_while_recording(leader, holder)
@@ -334,13 +339,13 @@ _register("resume deposed leader", _resume_deposed_leader, blocks="other", can_o
 _register("scaled updates", _scale_updates, False, can_overlap=False)
 _register("scaled updates at the quorum", _scale_updates, True, blocks="quorum", can_overlap=False)
 _register("clock jump", _shift_clocks)
-_register("full disk replica", _fill_disks, 1)
-_register("full disk on two replicas", _fill_disks, 2, blocks="storage")
+_register("full disk replica", _fill_disks, False)
+_register("full disk on most replicas", _fill_disks, True, blocks="storage")
 for _role, _count in (("replica", 1), ("etcd", 0)):
     _register(f"empty disk {_role}", _empty_disk, _role, lost_copy_count=_count, can_overlap=False)
-    _register(f"old disk {_role}", _restore_old_disks, _role, 1, lost_copy_count=_count, can_overlap=False)
+    _register(f"old disk {_role}", _restore_old_disks, _role, False, lost_copy_count=_count, can_overlap=False)
     _register(f"replace every {_role}", _replace_all_disks, _role, lost_copy_count=_count, can_overlap=False)
-_register("old disk on every etcd", _restore_old_disks, "etcd", 3, can_overlap=False)
+_register("old disk on every etcd", _restore_old_disks, "etcd", True, can_overlap=False)
 _register("empty disk on every etcd", _reset_etcd, blocks="other", can_overlap=False)
 _register("orphaned record replica", _orphan_record, blocks="other", can_overlap=False)
 _register("full disk etcd", _fail_etcd_writes, can_overlap=False)

@@ -1,6 +1,7 @@
 """A recorded cluster on real etcd, in four sites, whose processes and disks a test can break."""
 
 import itertools
+import math
 import os
 import re
 import shutil
@@ -8,6 +9,7 @@ import signal
 import time
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from pullpush import Client, save_model
@@ -42,10 +44,25 @@ def set_benchmark_environment():
     os.environ["PATH"] += os.pathsep + str(Path(__file__).parents[2] / ".tools/etcd/usr/bin")
 
 
+def _plan_servers(hosts, ports, use_etcd, aggregator_count, replica_count):
+    """Returns the default plan with `aggregator_count` aggregators, and `replica_count` replicas and etcd members."""
+    site_hosts = {site: [hosts[site]] * math.ceil(aggregator_count / len(SITES)) for site in SITES}
+    planned = {each.name: each for each in plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())}
+    servers = [each for each in planned.values() if each.role == "coordinator"]
+    servers += [planned[f"aggregator-{index}"] for index in range(aggregator_count)]
+    for role, index in itertools.product(["replica", *["etcd"] * use_etcd], range(replica_count)):
+        name, site, first = f"{role}-{index}", SITES[index % len(SITES)], planned[f"{role}-0"]
+        address = {"host": hosts[site], "port": ports.allocate_port()}
+        address["peer_port"] = first.peer_port and ports.allocate_port()
+        servers.append(planned.get(name) or msgspec.structs.replace(first, name=name, site=site, **address))
+    return tuple(servers)
+
+
 class FaultCluster:
     """Sites a, b and c each have a coordinator, a replica and an etcd member; all four have an aggregator and workers.
 
-    Without `network`, everything is on loopback. Every setting but the rounds and the steps has its default.
+    Further replicas, etcd members and aggregators continue round-robin over the sites. Without `network`, everything
+    is on loopback. Every setting but the rounds and the steps has its default.
     """
 
     def __init__(
@@ -55,6 +72,7 @@ class FaultCluster:
         network=None,
         workers_per_site=3,
         aggregator_count=4,
+        replica_count=3,
         parameter_count=0,
         defects=(),
         train_seconds=0.2,
@@ -65,12 +83,10 @@ class FaultCluster:
     ):
         self._ports, self.network = PortReservations(), network
         hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
-        servers = plan_servers({site: [hosts[site]] for site in SITES}, use_etcd, lambda _: self._ports.allocate_port())
-        unused = {f"aggregator-{index}" for index in range(aggregator_count, len(SITES))}
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
             algorithm=AlgorithmSettings(rule=rule),
-            servers=tuple(server for server in servers if server.name not in unused),
+            servers=_plan_servers(hosts, self._ports, use_etcd, aggregator_count, replica_count),
             workers=tuple(WorkerGroup(host=hosts[site], site=site, count=workers_per_site) for site in SITES),
         )
         self.config = config = Config(document, directory / "cluster.toml")

@@ -1,4 +1,4 @@
-"""A worker with a valid certificate that stays connected and run_behaviors in every round."""
+"""A worker with a valid certificate that stays connected and misbehaves in every round."""
 
 import asyncio
 import contextlib

@@ -26,11 +26,16 @@ PLANS = {
         "pause worker at downloading",
         "kill too many of worker",
     ],
-    "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on two replicas"],
+    "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on most replicas"],
     "disk": ["old disk replica", "replace every replica", "empty disk etcd", "flipped byte replica"],
     "filter": ["scaled updates", "scaled updates at the quorum"],
     "stream": ["kill aggregator at streaming", "pause aggregator at streaming"],
     "hostile": [name for name in KINDS if name.startswith(HOSTILE_PREFIX)],
+}
+CONFIGURATIONS = {
+    "sqlite": {"use_etcd": False},
+    "median": {"rule": "median"},
+    "five replicas": {"replica_count": 5, "aggregator_count": 8},
 }
 
 
@@ -54,10 +59,10 @@ def test_promises_hold_under_overlapping_faults(tmp_path):
         assert find_violations(cluster.collect_evidence()) == {}
 
 
-@pytest.mark.parametrize("options", [{"use_etcd": False}, {"rule": "median"}], ids=["sqlite", "median"])
-def test_promises_hold_in_other_configurations(tmp_path, options):
+@pytest.mark.parametrize("configuration", CONFIGURATIONS)
+def test_promises_hold_in_other_configurations(tmp_path, configuration):
     generator = random.Random(0)
-    with FaultCluster(tmp_path, **options) as cluster:
+    with FaultCluster(tmp_path, **CONFIGURATIONS[configuration]) as cluster:
         cluster.start_all()
         for name in ("kill aggregator at sealed", "power loss all at replicated", "old disk replica"):
             inject_fault(cluster, generator, name)
