@@ -21,6 +21,7 @@ _NO_ATTACK = {"no attack": {}}
 _COST = _NO_ATTACK | {"no attack, rule mean": {"rule": "mean"}}
 _SMALL = {"worker_count": 64}
 _SHORT = _SMALL | {"round_count": 100}
+_LONG_TAIL = {"task": "long-tail"}
 _SMALLEST_QUORUM = {"note": "smallest quorum", "sealed_fraction": 0.56}
 _LARGEST_SHARDS = {"note": "largest shards", "has_largest_shards": True}
 _FIXED_ATTACKS = (
@@ -28,39 +29,42 @@ _FIXED_ATTACKS = (
     *("label-flip", "relabel", "backdoor", "min-max", "mimic"),
 )
 _SEARCHED_STRENGTHS = {
-    "flip-update": (0.5, 1.0, 2.0),
-    "shrink": (0.1, 0.2, 0.4),
-    "noise": (0.3, 0.6, 1.2),
-    "ipm": (0.15, 0.3, 0.5, 0.8),
-    "alie": (0.05, 0.1, 0.2, 0.4),
+    "flip-update": (0.5, 1.0, 2.0, 4.0),
+    "shrink": (0.05, 0.1, 0.2, 0.4),
+    "noise": (0.3, 0.6, 1.2, 2.4),
+    "ipm": (0.15, 0.3, 0.5, 0.8, 1.4),
+    "alie": (0.05, 0.1, 0.2, 0.4, 0.8),
     "shift-shrink": (0.03, 0.06, 0.12, 0.25),
     "shift-prune": (0.06, 0.12, 0.2, 0.35),
     "shift-small-tensor": (0.02, 0.05, 0.15),
     "shift-constant": (0.06, 0.1, 0.15, 0.25),
     "shift-evasive": (0.07, 0.1, 0.14, 0.2),
-    "shift-canceling": (0.15, 0.3),
-    "steady-shift": (0.25, 0.35, 0.5),
+    "shift-canceling": (0.15, 0.3, 0.5),
+    "steady-shift": (0.25, 0.35, 0.5, 0.8),
     "weight-modulation": (0.7, 1.1),
 }
 _HEADLINE_STRENGTHS = {
-    "split-shift": (0.1, 0.125, 0.16),
-    "scaled-split-shift": (0.1, 0.125, 0.16),
-    "steady-shift": (0.25, 0.4),
+    "flip-update": (1.0, 2.0, 4.0),
+    "shift-constant": (0.1, 0.15),
+    "shift-evasive": (0.07, 0.11),
+    "split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
+    "scaled-split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
+    "steady-shift": (0.25, 0.4, 0.6),
 }
 _WORST_STRENGTHS = {
     "flip-update": 2.0,
-    "shrink": 0.2,
+    "shrink": 0.1,
     "noise": 1.2,
     "ipm": 0.8,
-    "alie": 0.1,
-    "shift-shrink": 0.03,
-    "shift-prune": 0.35,
-    "shift-small-tensor": 0.02,
-    "shift-constant": 0.15,
-    "shift-evasive": 0.1,
+    "alie": 0.4,
+    "shift-shrink": 0.25,
+    "shift-prune": 0.12,
+    "shift-small-tensor": 0.05,
+    "shift-constant": 0.1,
+    "shift-evasive": 0.14,
     "shift-canceling": 0.3,
     "steady-shift": 0.5,
-    "weight-modulation": 1.1,
+    "weight-modulation": 0.7,
 }
 
 SUITES = {
@@ -92,7 +96,7 @@ SUITES = {
     ),
     "headline-strengths": _merge(
         *(_attack(name, value) for name, values in _HEADLINE_STRENGTHS.items() for value in values),
-        _vary({"task": "long-tail"}, _merge(*(_attack("ipm", value, **_LARGEST_SHARDS) for value in (0.3, 0.5, 0.9)))),
+        *(_vary(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
     ),
     "catalog": _vary(
         _SHORT,

@@ -24,12 +24,22 @@ _NO_OFFSET = {"pull": 1, "push": 0}
 # Few workers, short periods and IID shards: the setting for which pull-push was proposed.
 _IID = {"worker_count": 8, "site_count": 1, "concentration": 1000, "local_steps": 16, "round_count": 3000}
 _ONLY_PULL_PUSH = _NO_OUTER_STEP | {"drift_gain": 0, "learning_rate": 0.1}
+_BASELINE_GRIDS = {
+    "mixture": ((0.2, 1e-4), (0.4, 1e-4), (0.2, 5e-5), (0.1, 2e-4)),
+    "long-tail": ((0.3, 1e-4), (0.6, 5e-5), (0.15, 1e-4), (0.15, 2e-4)),
+    "cnn": ((0.6, 5e-5), (0.6, 1.5e-4), (0.2, 1.5e-4), (0.2, 5e-4)),
+}
 
 SUITES = {
     "custom": {"pullpush": {}},
     "mixture": _compare("mixture", {}, _MLP_BASELINE),
     "long-tail": _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4)),
     "cnn": _compare("cnn", {"task": "cnn"}, _CNN_BASELINE),
+    "baseline-grid": {
+        f"{task}, {rate}, {decay}": {"task": task} | _create_baseline(rate, decay)
+        for task, grid in _BASELINE_GRIDS.items()
+        for rate, decay in grid
+    },
     "ingredients": _vary(
         _SMALL,
         {

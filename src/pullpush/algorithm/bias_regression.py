@@ -9,7 +9,7 @@ import numpy as np
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 
 _RIDGE = 0.3  # relative to a row's squared norm
-_DECOY_FRACTION = 0.15  # of the group size
+_EXTRA_EXCLUDED_FRACTION = 0.15  # of the group size
 
 
 class BiasRegression:
@@ -29,11 +29,11 @@ class BiasRegression:
         excluded = np.nonzero(members)[1].reshape(-1, group_size)
         squared_residuals, member_multipliers = self._fit(excluded, targets)
         # The rows that explain the most are left out too, since attackers can send them for that purpose.
-        if decoy_count := int(_DECOY_FRACTION * group_size):
+        if extra_count := int(_EXTRA_EXCLUDED_FRACTION * group_size):
             multipliers = np.zeros_like(targets)
             np.put_along_axis(multipliers, excluded, member_multipliers, axis=1)
             influences = np.where(members, np.inf, (multipliers @ self._precision) ** 2 * self._penalties)
-            count = group_size + decoy_count
+            count = group_size + extra_count
             squared_residuals, _ = self._fit(np.argpartition(influences, -count)[:, -count:], targets)
         residuals: Doubles = np.sqrt(np.maximum(squared_residuals, 0)) * masses / group_size
         return residuals

@@ -18,7 +18,7 @@ def _add_difference(local: Floats, start: Floats, total: Floats) -> None:
 
 
 @compile_kernel(reassociate=True)
-def _absorb(
+def _update_correction(
     update: Floats, model: Floats, start: Floats, gains: Floats, decay: float, local: Floats, correction: Floats
 ) -> float:
     """Advances `correction`, replaces `local` by its deviation from the average and returns its squared norm."""
@@ -37,7 +37,7 @@ def _absorb(
 
 
 @compile_kernel()
-def _place_start(model: Floats, factor: float, local: Floats, start: Floats) -> None:
+def _compute_start(model: Floats, factor: float, local: Floats, start: Floats) -> None:
     for j in range(len(model)):
         local[j] = start[j] = model[j] + factor * local[j]
 
@@ -74,7 +74,7 @@ class ConsensusState:
             self._spread_count += 1
             distance = math.sqrt(self._squared_deviation)
             push = self._settings.push * self._spread_sum / self._spread_count / distance if distance else 0.0
-            _place_start(model, 1 - self._settings.pull + push, self.local, self.start)
+            _compute_start(model, 1 - self._settings.pull + push, self.local, self.start)
         self._squared_deviation = None
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
@@ -94,7 +94,7 @@ class ConsensusState:
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
         values = get_value_range(blocks)
-        self._squared_deviation = (self._squared_deviation or 0.0) + _absorb(
+        self._squared_deviation = (self._squared_deviation or 0.0) + _update_correction(
             update,
             previous_model,
             self.start[values],

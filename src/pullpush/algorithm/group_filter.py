@@ -57,7 +57,7 @@ def _compute_limit(values: Doubles, margin: float) -> tuple[float, float]:
 
 
 def filter_groups(
-    rows: Floats, displacement_projections: Floats, group_size: int, limits_residuals: bool = False
+    rows: Floats, displacement_projections: Floats, group_size: int, *, limits_residuals: bool = False
 ) -> Doubles:
     """Returns each row's trust: below 1 for the members of every group of `group_size` rows whose bias exceeds a limit.
 

@@ -18,7 +18,7 @@ TENSOR_CLIP_FACTOR = 2.0
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
 HISTORY_DECAYS = (0.98, 0.8)
-"""Per round. The first matches the memory of drift correction, which amplifies a persistent bias."""
+"""Per round. The first outlasts the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
 """Per round. `filter_groups` requires the first to be 1."""
 TRUST_RECOVERY = 0.02
@@ -109,7 +109,7 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     return deviations.astype(np.float32)
 
 
-def _filter(
+def _compute_trust(
     sketches: Doubles, step_fractions: Doubles, displacements: Floats, rows: Floats, group_size: int
 ) -> Doubles:
     """Returns each contribution's trust, and adds this round to its history `rows` in place."""
@@ -124,7 +124,8 @@ def _filter(
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= shares @ deviations / shares.sum()
         total += trust.astype(np.float32)[:, None] * deviations
-        trust *= filter_groups(total, total @ directions.T.astype(np.float32), group_size, total is totals[0])
+        projections = total @ directions.T.astype(np.float32)
+        trust *= filter_groups(total, projections, group_size, limits_residuals=total is totals[0])
     rows[:, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
     return np.minimum(trust, ceiling, out=trust)
 
@@ -159,7 +160,7 @@ def compute_weights(
             # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
             history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
-            trust = _filter(sketches, step_fractions, displacements, rows, group_size)
+            trust = _compute_trust(sketches, step_fractions, displacements, rows, group_size)
             history[_DISPLACEMENT_ROW_COUNT + workers] = rows
         lowest = np.argsort(trust * factors, kind="stable")[: np.clip(max_filtered_count, 0, minority_count)]
         trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
