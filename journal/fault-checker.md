@@ -151,7 +151,7 @@ a mark, while all other blocks were equal, so a swapped segment was invisible. T
 | 22 | Reading the manual | `Client.revoke` could leave fewer workers than the quorum, for good. | Only the command checked. |
 | 23 | Soak | An aggregator's descriptors swung between 43 and 160. | The new cache had a temporary file per blob. It now has one. |
 
-Two alarms were the suite's own:
+Four alarms were the suite's own:
 
 - The first `check_average` failed from round 22 on, by up to 9%. When all values of a block have the same magnitude, the
   largest rounding error sets the 4-bit scale and is added to all the others, so error feedback doubles it in every round
@@ -161,3 +161,13 @@ Two alarms were the suite's own:
   resumed in the second in which the launching shell exited: the kernel sends SIGHUP and SIGCONT to an orphaned process
   group with stopped members. A five-line experiment reproduced it. That probably also explains the SIGHUP of seed 15.
   Each process now has its own group.
+- The soak stopped at round 505 with "timed out until worker-4 is paused", beside a status of "0 of 7 contributions". That
+  looked like a stall, but the run had committed 99 rounds during the wait, and worker-4 kept contributing. The harness
+  armed a point and then sent SIGCONT, in case the process was paused. The history shows worker-4 downloading, its armed point,
+  within the 0.1 s in which the wait began: it stopped itself and was resumed at once. Only a process that was paused before
+  the arming is now resumed.
+- In seed 601 a reader raised "cannot schedule new futures after interpreter shutdown". Its main thread had returned at the
+  final round while another was replaying a model, and CPython's executors refuse work from then on. The reader now joins its
+  threads, so those last reads are checked too. A program that uses `Client` after its main thread has ended gets the same error.
+
+`tests/faults/test_harness.py` widens the last two races. Both tests failed with the original messages before the changes.
