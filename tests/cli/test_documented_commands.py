@@ -64,6 +64,13 @@ def test_deployment_page(tmp_path):
     assert len(list((tmp_path / "next-night/bundles").iterdir())) == 9
 
 
+def test_configuration_page_changes_a_setting_on_one_machine(tmp_path):
+    run_script(tmp_path, *read_snippets("configuration.md", "sh"))
+    with Client(tmp_path / "tuned/cluster.toml") as client:
+        assert client.get_manifest().settings["algorithm.push"] == 0.1
+    assert read_rounds(tmp_path / "tuned")[-1]["is_final"]
+
+
 def test_slurm_example(tmp_path):
     run_script(tmp_path, (ROOT / "examples/deploy/train.sbatch").read_text(), "my run", "python", "train.py")
     assert read_rounds(tmp_path / "my run")[-1]["is_final"]

@@ -109,7 +109,7 @@ async def maintain_tasks(
                 await run(name)
                 delay = RETRY_SECONDS
             except TRANSIENT_ERRORS as error:
-                # A timeout can mean that the server is swamped by handshakes, so it gets a longer backoff.
+                # A timeout can mean that the server is overloaded with handshakes, so the backoff is longer.
                 delay = min(2 * delay, 1.0) if not isinstance(error.__cause__, TimeoutError) else min(4 * delay, 5.0)
             await asyncio.sleep(delay * _jitter.uniform(0.5, 1))
 

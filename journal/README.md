@@ -1,0 +1,30 @@
+# Journal
+
+One file per design decision, with the options that were tried and those that failed. Figures are those of their time;
+[docs/](../docs) has the current ones.
+
+| Area | Entry | Decision |
+|---|---|---|
+| Accuracy | [recipe](recipe.md) | The outer step, drift correction and their constants |
+| | [adjusted-loss](adjusted-loss.md) | A loss for skewed labels |
+| | [local-curvature](local-curvature.md) | Self-distillation and unlabeled inputs, both rejected |
+| | [pull-push](pull-push.md) | The push's length, and the search for a gain |
+| | [batch-norm](batch-norm.md), [pytorch-frozen-batch-norm](pytorch-frozen-batch-norm.md) | Freezing BatchNorm, and keeping that stable |
+| | [adam](adam.md) | One second moment per tensor |
+| | [compression](compression.md) | 4 bits up and 8 bits down |
+| Robustness | [filter](filter.md), [clipping](clipping.md), [sketch](sketch.md) | The aggregation rule and its inputs |
+| | [independent-attack](independent-attack.md) | Attacks built against that rule |
+| Servers | [architecture](architecture.md) | Where the average is computed, and what is stored |
+| | [commit-protocol](commit-protocol.md) | When a round is committed and exposed |
+| | [round-deadline](round-deadline.md) | When a round is sealed |
+| | [failover](failover.md), [etcd-membership](etcd-membership.md) | Losing a leader, a link or an etcd disk |
+| | [transport](transport.md) | HTTP and WebSockets over mutual TLS |
+| Speed | [round-time](round-time.md) | The pipeline of a round |
+| | [aggregator-memory](aggregator-memory.md), [server-memory](server-memory.md) | Peak memory, and growth over a run |
+| | [baseline](baseline.md), [peer-benchmarks](peer-benchmarks.md) | The first whole version; tuning the peers fairly |
+| Interfaces | [pytorch-schedule](pytorch-schedule.md) | The learning rate follows the committed round |
+| | [launcher-processes](launcher-processes.md) | Starting, packing and stopping processes |
+| | [run-statistics](run-statistics.md) | Statistics come from the commit records |
+| Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
+| | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
+| | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
