@@ -31,3 +31,30 @@ seed and the committed spread, and has a simulated counterpart. Its default stre
 70 rounds on real machines, 256 workers on 64 cores, all four faults: no violation. A worker used 0.37 to 0.53 s of CPU a round,
 depending on the machine. The median round took 3.0 s, of which 0.35 s summed and stored and 0.10 s committed.
 `status` named the quorum outage about 7 s after the cut. The checker accepts that: it fails only if no status in the outage names the cause.
+
+## The full runs
+
+Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. docs/whole-job.md has the figures.
+The fault schedule was fixed before the first fault, by wall-clock time. The checker found no violation in 717,000 events.
+
+| Accuracy at round | 30 | 60 | 120 | 180 | 210 | 240 | 300 | Simulated, 300 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `mixture`, fault-free | 82.54 | 85.46 | 87.59 | 88.58 | 88.82 | 88.97 | 88.93 | 88.69 |
+| `mixture`, attackers and faults | 81.94 | 85.17 | 87.25 | 88.50 | 88.71 | 88.62 | 88.55 | |
+| `cnn`, fault-free | 49.15 | 53.58 | 53.88 | 77.76 | 79.07 | 80.03 | 81.22 | 81.42 |
+
+- The simulator agrees with real processes within 0.25 points, once in each direction.
+- With attackers and faults the run is 1.04 behind full synchronization, just outside P6. The loss of 0.38 against the
+  fault-free run is not split between attack and faults, since no run had only one of them. The gap was 0.60 at round 30,
+  before any fault, and 0.34 at round 120, just after the site cut, so the curve shows no cost of the cut.
+- The attackers' mean trust is 0.95, against 0.87 in the rehearsal, which was shorter and had `drift_decay` 0.96.
+  The run therefore tests tolerance of an accepted bias, more than the filter's rejection.
+- Utilization falls from 72.3% to 67.8%. The run took 46 s (5%) longer, 30 s of it in the two outages, and the cut site missed 1.7% of all updates.
+- Each worker of the cut site was refused twice: for round 95, which it trained during the cut, and for round 114, which it
+  joined near its end. It was included again in round 115. `discarded_seconds` is 20, which fits the second refusals alone;
+  the 64 full updates of round 95 then count as waiting. Utilization does not depend on that split.
+- `status` said `paused` 6 s after the quorum was cut, and named the two sites after 9 s. It named the paused replicas after 3 s.
+  It also says `paused` for the rest of a round that has stalled, even with the reason "all 256 live workers delivered".
+
+With the earlier defaults (79b96d4: `drift_decay` 0.96, `max_shard_weight` 2), the same seed on real machines gave 88.83
+fault-free, 88.56 with this attack, a power loss and a site cut, and 80.84 on `cnn`, with another learning rate.
