@@ -1,14 +1,12 @@
 """Cluster files as people save and mistype them. The sample is the one in the docs."""
 
-import re
-from pathlib import Path
-
 import pytest
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from tests.manual import read_snippets
 
-SAMPLE = re.search(r"```toml\n(.*?)```", (Path(__file__).parents[1] / "docs/configuration.md").read_text(), re.S)[1]
+(SAMPLE,) = read_snippets("configuration.md", "toml")
 
 
 def test_byte_order_mark_and_crlf_change_nothing(tmp_path):

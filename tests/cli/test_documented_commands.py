@@ -3,7 +3,6 @@
 import os
 import re
 import shlex
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -14,8 +13,8 @@ from pullpush.cli.main import app
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
 from tests.cli.commands import PULLPUSH, SCRIPT, read_rounds, reserve_port_range
+from tests.manual import ROOT, read_page, read_snippets
 
-ROOT = Path(__file__).parents[2]
 STAND_INS = {
     "pullpush": f'exec {shlex.join(PULLPUSH)} "$@"',
     "python": f"exec {shlex.join(SCRIPT)}",
@@ -24,10 +23,6 @@ STAND_INS = {
     "scontrol": "printf '%s\\n' 127.0.0.2 127.0.0.3 127.0.0.4 gpu-1 gpu-2",
     "srun": 'while [[ $1 == --* ]]; do shift; done; exec "$@"',
 }
-
-
-def read_snippets(page, language):
-    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
 
 
 def run_script(directory, script, *arguments, expected_code=0):
@@ -91,7 +86,7 @@ def test_systemd_example_has_a_valid_command(name):
 
 
 def test_commands_page_names_every_command_and_option():
-    text = (ROOT / "docs/commands.md").read_text()
+    text = read_page("commands.md")
     for name, command in typer.main.get_command(app).commands.items():
         options = [option for parameter in command.params for option in parameter.opts if option.startswith("--")]
         assert [word for word in (name, *options) if not re.search(rf"`{word}[` ]", text)] == []
@@ -100,6 +95,6 @@ def test_commands_page_names_every_command_and_option():
 def test_configuration_page_has_a_valid_file_and_names_every_key(tmp_path):
     (tmp_path / "cluster.toml").write_text(read_snippets("configuration.md", "toml")[0])
     assert Config.load(tmp_path / "cluster.toml").worker_count == 2
-    text = (ROOT / "docs/configuration.md").read_text()
+    text = read_page("configuration.md")
     names = [field.name for table in (RunSettings, ServerSpec, WorkerGroup) for field in msgspec.structs.fields(table)]
     assert [name for name in names if f"`{name}`" not in text] == []

@@ -8,23 +8,21 @@ import socket
 import numpy as np
 import pytest
 
-from pullpush import ArrayWorker, Client, ConfigError, save_model
+from pullpush import ArrayWorker, Client, ConfigError
 from pullpush.cli.launch.etcd_command import build_environment
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.etcd_member import request_reset
-from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.protocol.transport import is_listening
 from tests.cli.commands import run_pullpush, wait_until
+from tests.clusters import start_array_cluster
 
 TENSORS = {"weight": np.zeros(300, np.float32)}
 
 
 @pytest.fixture
 def cluster(tmp_path):
-    with LocalCluster.create(tmp_path, RunSettings(rounds=100), worker_count=1, use_etcd=True) as cluster:
-        save_model(cluster.initial_model_path, TENSORS)
-        cluster.start()
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=100), use_etcd=True) as cluster:
         commit_round(cluster)
         yield cluster
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from pullpush import ArrayWorker, save_model
+from pullpush import ArrayWorker
 from pullpush.cli.deploy.preflight import (
     check_certificates,
     check_deadline,
@@ -17,13 +17,13 @@ from pullpush.cli.deploy.preflight import (
 )
 from pullpush.cli.inspection.survey import Survey
 from pullpush.cli.launch.topology import plan_servers
-from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.protocol.credentials import create_credentials
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.store import Store
 from tests.cli.commands import wait_until
+from tests.clusters import start_array_cluster
 
 
 def create_config(directory, *, quorum=None, moved=(), removed=()):
@@ -88,9 +88,7 @@ def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
 
 def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):
     tensors = {"weight": np.zeros(500_000, np.float32)}
-    with LocalCluster.create(tmp_path, RunSettings(rounds=9, snapshot_interval=4), worker_count=1) as cluster:
-        save_model(cluster.initial_model_path, tensors)
-        cluster.start()
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=9, snapshot_interval=4)) as cluster:
         with ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round():
                 worker.parameters += 1

@@ -5,17 +5,15 @@ import pytest
 import torch
 
 import pullpush
-from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 from pullpush.protocol.failure_file import write_failure_file
 from tests.cli.commands import run_pullpush
+from tests.clusters import start_array_cluster
 
 
 def test_verify_survives_the_servers_and_an_evaluator_ends_with_the_failure(tmp_path):
     tensors = {"weight": np.zeros((2, 4), np.float32)}
-    with LocalCluster.create(tmp_path, RunSettings(rounds=99, local_steps=1), worker_count=1) as cluster:
-        pullpush.save_model(cluster.initial_model_path, tensors)
-        cluster.start()
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=99, local_steps=1)) as cluster:
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round().number <= 40:
                 worker.parameters += 1
@@ -36,9 +34,7 @@ def test_verify_survives_the_servers_and_an_evaluator_ends_with_the_failure(tmp_
 
 def test_float64_run_is_recognized_by_wait_and_read_with_numpy_integers(tmp_path):
     tensors = {"weight": np.array([0.1, 0.2])}  # Round 0 rounds these to float32.
-    with LocalCluster.create(tmp_path, RunSettings(rounds=2, local_steps=1, quorum=1), worker_count=1) as cluster:
-        pullpush.save_model(cluster.initial_model_path, tensors)
-        cluster.start()
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=2, local_steps=1, quorum=1)) as cluster:
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round():
                 worker.finish_round(1, 1.0)

@@ -14,16 +14,12 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import pullpush
-from pullpush.cli.local.local_cluster import LocalCluster, PortReservations
+from pullpush.cli.local.local_cluster import PortReservations
 from pullpush.config import RunSettings
 from tests.cli.commands import run_pullpush, start_pullpush, wait_until
+from tests.clusters import start_array_cluster
+from tests.manual import ROOT, read_page, read_snippets
 from tests.pytorch.training import run_workers
-
-ROOT = Path(__file__).parents[2]
-
-
-def read_snippets(page, language):
-    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
 
 
 def run_shell_snippets(page, directory):
@@ -46,14 +42,12 @@ def test_training_script_page(tmp_path):
 
 def test_api_page(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    variables = {}
-    with LocalCluster.create(tmp_path, RunSettings(rounds=60, local_steps=5), worker_count=1) as cluster:
-        pullpush.save_model(cluster.initial_model_path, {"weight": np.zeros((1, 4), np.float32)})
-        cluster.start()
+    variables, tensors = {}, {"weight": np.zeros((1, 4), np.float32)}
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=60, local_steps=5)):
         exec("".join(read_snippets("api.md", "python")), variables)
     np.testing.assert_allclose(variables["final_weight"], [[1, 2, 3, 4]], atol=0.05)
     assert (variables["record"].round, variables["evaluation"].round) == (60, 60)
-    page = (ROOT / "docs" / "api.md").read_text()
+    page = read_page("api.md")
     methods = [name for owner in (pullpush.Client, pullpush.Worker, pullpush.ArrayWorker) for name in vars(owner)]
     assert [name for name in pullpush.__all__ + methods if name[0] != "_" and f"`{name}" not in page] == []
 
@@ -73,9 +67,7 @@ def test_operations_page_on_a_paused_run(tmp_path):
         return {(each.name, *each.labels.values()): each.value for family in families for each in family.samples}
 
     run, ports = RunSettings(rounds=10, local_steps=1, quorum=3), PortReservations()
-    with LocalCluster.create(tmp_path, run, worker_count=4, site_count=2) as cluster:
-        pullpush.save_model(cluster.initial_model_path, tensors)
-        cluster.start()
+    with start_array_cluster(tmp_path, tensors, run, worker_count=4, site_count=2) as cluster:
         run_workers(train_six_rounds, 4)
         output = run_shell_snippets("operations.md", tmp_path)
         for expected in ("paused: 0 of 3 contributions", "6 of 10", "Verified rounds 0 to 6", "Exported round 2"):
@@ -90,7 +82,7 @@ def test_operations_page_on_a_paused_run(tmp_path):
             assert metrics["pullpush_state", "paused"] == metrics["pullpush_revoked_workers",] == 1
             assert metrics["pullpush_site_sent_bytes_total", "b"] > 0
             names = {key[0] for key in metrics} | {"pullpush_accuracy", "pullpush_remaining_seconds"}
-            assert set(re.findall(r"pullpush_\w+", (ROOT / "docs" / "operations.md").read_text())) == names
+            assert set(re.findall(r"pullpush_\w+", read_page("operations.md"))) == names
             assert set(re.findall(r"pullpush_\w+", (ROOT / "examples" / "alerts.yml").read_text())) <= names
 
             for name in ("coordinator-0", "replica-0", "replica-1"):

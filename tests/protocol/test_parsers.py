@@ -1,8 +1,6 @@
 """Damaged and arbitrary input to every file parser gives the right value or a clear error, never a wrong value."""
 
 import contextlib
-import re
-from pathlib import Path
 
 import ml_dtypes
 import numpy as np
@@ -18,6 +16,7 @@ from pullpush.protocol.model_file import load_model, save_model
 from pullpush.protocol.model_state import compute_model_hash
 from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.store import Store
+from tests.manual import read_snippets
 from tests.server.builders import SPECS, create_config, create_slicing
 
 seeded = settings(derandomize=True, deadline=None, database=None, max_examples=300)
@@ -109,9 +108,8 @@ def test_damaged_model_file_loads_consistently_or_names_the_file(directory, chan
 
 def test_documented_hash_recipe_reproduces_the_model_hash(tmp_path, monkeypatch, capsys):
     save_model(tmp_path / "model.safetensors", TENSORS)
-    document = (Path(__file__).parents[2] / "docs" / "storage.md").read_text()
     monkeypatch.chdir(tmp_path)
-    exec(re.search(r"```python\n(.*?)```", document, re.DOTALL)[1], {})
+    exec(read_snippets("storage.md", "python")[0], {})
     assert capsys.readouterr().out.strip() == compute_model_hash(TENSORS)
 
 

@@ -12,7 +12,6 @@ import pytest
 import pullpush
 from pullpush.algorithm.codec import encode
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import Config, RunSettings
 from pullpush.errors import RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import transport as transport_module
@@ -22,6 +21,7 @@ from pullpush.protocol.messages import ContributionHeader
 from pullpush.protocol.sources import get_blob_path
 from pullpush.protocol.transport import CONTRIBUTION_HEADER, VERSION_HEADER, Transport
 from pullpush.server.sqlite_log import SqliteLog
+from tests.clusters import start_array_cluster
 from tests.faults.hostile import open_request, read_reply
 
 TENSORS = {"weight": np.zeros(512, np.float32), "count": np.zeros(1, np.int64)}
@@ -33,21 +33,21 @@ AGGREGATOR = "aggregator-0"
 def start_cluster(directory, use_etcd=False):
     run = RunSettings(rounds=2, local_steps=10, quorum=2, deadline_seconds=0.2)
     algorithm = AlgorithmSettings(rule="mean", outer_rate=1, outer_momentum=0, upload_bits=32, download_bits=32)
-    with LocalCluster.create(directory, run, worker_count=4, algorithm=algorithm, use_etcd=use_etcd) as cluster:
-        pullpush.save_model(cluster.initial_model_path, TENSORS)
-        cluster.start()
-        with pullpush.Client(cluster.config.path, timeout_seconds=120) as client:
-            header = ContributionHeader(
-                run_id=client.get_manifest().run_id,
-                round=1,
-                parent_hash=client.get_head().commit.model_hash,
-                nonce="first",
-                steps=10,
-                train_seconds=1,
-                projected_seconds=1,
-            )
-            pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0).close()  # Returns once round 1 is open.
-            yield cluster.config, client, header
+    with (
+        start_array_cluster(directory, TENSORS, run, worker_count=4, algorithm=algorithm, use_etcd=use_etcd) as cluster,
+        pullpush.Client(cluster.config.path, timeout_seconds=120) as client,
+    ):
+        header = ContributionHeader(
+            run_id=client.get_manifest().run_id,
+            round=1,
+            parent_hash=client.get_head().commit.model_hash,
+            nonce="first",
+            steps=10,
+            train_seconds=1,
+            projected_seconds=1,
+        )
+        pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0).close()  # Returns once round 1 is open.
+        yield cluster.config, client, header
 
 
 @pytest.fixture(scope="module")
@@ -76,7 +76,7 @@ def send_request(config, server, path, body=b"", headers=None, identity=HOSTILE)
     return asyncio.run(send())
 
 
-def contribute(config, header, payload, index=0, identity=HOSTILE, **changes):
+def send_contribution(config, header, payload, index=0, identity=HOSTILE, **changes):
     headers = {CONTRIBUTION_HEADER: msgspec.json.encode(msgspec.structs.replace(header, **changes)).decode()}
     return send_request(config, AGGREGATOR, f"/contribute/{index}", payload, headers, identity)
 
@@ -105,7 +105,7 @@ def contribute(config, header, payload, index=0, identity=HOSTILE, **changes):
 )
 def test_invalid_contribution_is_refused_with_its_reason(idle_run, changes, reason):
     config, _, header = idle_run
-    assert contribute(config, header, **{"payload": create_payload()} | changes) == reason
+    assert send_contribution(config, header, **{"payload": create_payload()} | changes) == reason
 
 
 @pytest.mark.parametrize(
@@ -154,14 +154,14 @@ def train_honestly(config, index):
             worker.finish_round(10, 0.0)
 
 
-def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
+def test_inconsistent_stalled_and_revoked_work_leaves_no_trace(tmp_path):
     with start_cluster(tmp_path) as (config, client, header):
         buffers = np.full(8, 9, np.uint8)
-        assert contribute(config, header, create_payload()) == "accepted"
-        assert contribute(config, header, create_payload()) == "accepted"
-        assert contribute(config, header, buffers, index=1, nonce="second") == "accepted"
+        assert send_contribution(config, header, create_payload()) == "accepted"
+        assert send_contribution(config, header, create_payload()) == "accepted"
+        assert send_contribution(config, header, buffers, index=1, nonce="second") == "accepted"
 
-        async def drip_until_refused():
+        async def stall_until_refused():
             text = msgspec.json.encode(header)
             async with open_request(config, 2, AGGREGATOR, "/contribute/0", 2048, text) as (reader, writer):
                 writer.write(b"ab")
@@ -171,7 +171,7 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
                     thread.start()
                 return await read_reply(reader), threads
 
-        reply, threads = asyncio.run(drip_until_refused())
+        reply, threads = asyncio.run(stall_until_refused())
         assert reply == "late"
         records = list(client.follow_commits(1))
         for thread in threads:
@@ -186,7 +186,7 @@ def test_inconsistent_dripped_and_revoked_work_leaves_no_trace(tmp_path):
         client.revoke(3)
         with pytest.raises(RunFailedError, match="revoked worker 3"):
             pullpush.ArrayWorker(TENSORS, config.path, index=3)
-        assert contribute(config, header, create_payload()) == "revoked"
+        assert send_contribution(config, header, create_payload()) == "revoked"
 
 
 def test_revocation_that_would_leave_no_quorum_is_refused(tmp_path):
@@ -239,7 +239,7 @@ def test_worker_that_is_not_in_the_cluster_file_is_refused(idle_run):
     config, _, header = idle_run
     workers = (msgspec.structs.replace(config.document.workers[0], count=5),)
     create_credentials(Config(msgspec.structs.replace(config.document, workers=workers), config.path))
-    assert contribute(config, header, create_payload(), identity=Identity("worker", "4")) == "unknown-worker"
+    assert send_contribution(config, header, create_payload(), identity=Identity("worker", "4")) == "unknown-worker"
 
 
 def test_unread_downloads_and_truncated_uploads_pin_little_memory(tmp_path):
@@ -247,10 +247,8 @@ def test_unread_downloads_and_truncated_uploads_pin_little_memory(tmp_path):
     tensors = {"weight": np.zeros(2**21, np.float32)}
     run = RunSettings(rounds=21, local_steps=10, quorum=1, snapshot_interval=1)
     algorithm = AlgorithmSettings(rule="mean", upload_bits=32)
-    with LocalCluster.create(tmp_path, run, worker_count=1, algorithm=algorithm) as cluster:
+    with start_array_cluster(tmp_path, tensors, run, algorithm=algorithm) as cluster:
         config = cluster.config
-        pullpush.save_model(cluster.initial_model_path, tensors)
-        cluster.start()
         with pullpush.ArrayWorker(tensors, config.path, index=0) as worker, pullpush.Client(config.path) as client:
             while worker.begin_round().number <= 20:
                 worker.finish_round(10, 0.0)
