@@ -1,6 +1,6 @@
 # The source, read from outside
 
-All of `src/` was read against the manual, and each suspicion was run before anything changed. Each fix has a test.
+All of `src/` was read against the manual, and each suspicion was run before anything changed. Each fix in `src/` has a test.
 
 ## Faults
 
@@ -12,6 +12,7 @@ All of `src/` was read against the manual, and each suspicion was run before any
 | An unfinished run resumed although its `--initial-model` file had been replaced | Only finished runs compared hashes | Refused, since round 0 cannot change. |
 | `save_model` with metadata that is not text wrote an unreadable file | Sorting the header had bypassed the library's check | The library sees the metadata first. |
 | `init night/` wrote a file named `night`, with the keys beside it in the current directory | Only an existing directory counted as one | A new path with no suffix is a directory. |
+| The systemd units would crash-loop for a user with no writable home directory | Numba raises at import if it has nowhere to cache; reproduced without systemd | The units set `NUMBA_CACHE_DIR`. |
 
 ## Left as it is
 
