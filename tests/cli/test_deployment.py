@@ -239,3 +239,15 @@ def test_init_takes_a_new_directory_for_its_cluster_file(tmp_path):
     result = run_pullpush("init", "night/", *hosts, "--rounds", 1, "--json", "--", *SCRIPT, cwd=tmp_path)
     assert json.loads(result.stdout)["cluster_file"] == str(tmp_path / "night" / "cluster.toml")
     assert [path.name for path in tmp_path.iterdir()] == ["night"]
+
+
+def test_init_refuses_a_directory_in_which_wait_would_replace_a_foreign_model(init_arguments, tmp_path):
+    run_pullpush(*init_arguments)
+    init_arguments[1].with_name("model.safetensors").write_text("exported by this run")
+    run_pullpush(*init_arguments)
+    path = tmp_path / "cluster.toml"
+    path.with_name("model.safetensors").write_text("pretrained")
+    assert "would replace" in run_pullpush("init", path, *init_arguments[2:], expected_code=2).stderr
+    assert not path.exists()
+    shutil.copy(init_arguments[1], path)
+    assert "would replace" in run_pullpush("init", path, "--", *SCRIPT, expected_code=2).stderr

@@ -12,10 +12,12 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import Rule
+from pullpush.cli.inspection.summary import OUTPUT_FILE_NAMES
 from pullpush.cli.launch.finish_by import parse_finish_by
 from pullpush.cli.launch.topology import plan_servers
 from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
+from pullpush.protocol.credentials import AUTHORITY
 from pullpush.protocol.files import create_directory
 
 DEFAULT_FIRST_PORT = 7400
@@ -43,10 +45,13 @@ class ClusterPlan:
             if self.template and self.template.resolve().parent == path.resolve().parent:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
+            _check_outputs_are_absent(config)
             create_directory(path.parent)
             config.document.save(path)
             return config
         config = Config.load(path)
+        if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
+            _check_outputs_are_absent(config)
         if any(astuple(self)):
             is_complete = self.template or (self.servers and self.workers and self.rounds)
             has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
@@ -96,6 +101,12 @@ class ClusterPlan:
                 for host in hosts
             ),
         )
+
+
+def _check_outputs_are_absent(config: Config) -> None:
+    for path in map(config.resolve_path, OUTPUT_FILE_NAMES):
+        if path.exists():
+            raise ConfigError(f"`pullpush wait` would replace {path}; move it, or give the run a directory of its own")
 
 
 def _parse_host_lists(option: str, values: Sequence[str]) -> dict[str, list[str]]:

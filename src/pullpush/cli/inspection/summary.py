@@ -12,6 +12,8 @@ from pullpush.client import Client
 from pullpush.protocol.files import write_durably
 from pullpush.protocol.records import Record
 
+OUTPUT_FILE_NAMES = ("model.safetensors", "rounds.jsonl", "summary.json")
+
 
 def describe_record(record: Record) -> dict[str, Any]:
     """Returns a round's line in rounds.jsonl and in `pullpush log --json`."""

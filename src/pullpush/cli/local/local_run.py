@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.cli.exit_codes import CrashLoopError
 from pullpush.cli.inspection.monitor import RunMonitor, print_message
-from pullpush.cli.inspection.summary import write_rounds_file, write_run_outputs
+from pullpush.cli.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
 from pullpush.cli.launch.finish_by import parse_finish_by
 from pullpush.cli.launch.processes import ManagedProcess, hold_lock, stop_processes
 from pullpush.cli.launch.supervisor import Supervisor, create_crash_loop_error
@@ -209,7 +209,7 @@ class LocalRun:
 def _check_unused(directory: Path, has_failed_start: bool) -> None:
     """Refuses to overwrite anything but the inputs of a start that failed before its servers ran."""
     inputs = () if has_failed_start else (CLUSTER_FILE_NAME, "initial.safetensors")
-    for name in ("model.safetensors", "rounds.jsonl", "summary.json", "data", *inputs):
+    for name in (*OUTPUT_FILE_NAMES, "report.html", "data", *inputs):
         if (directory / name).exists():
             raise ConfigError(f"{directory} has {name} but no run to resume; choose another --output-directory")
 
