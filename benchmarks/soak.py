@@ -72,11 +72,15 @@ def print_growth(samples, round_count):
     return grown
 
 
-def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_directory: Path = Path("runs/soak")):
-    """Exits with 1 on a violation, or if a server's memory or descriptor count grew by more than 10%."""
+def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_directory: Path = Path("runs")):
+    """Replaces the subdirectory `soak` of --output-directory.
+
+    Exits with 1 on a violation, or if a server's memory or descriptor count grew by more than 10%.
+    """
     set_benchmark_environment()
-    shutil.rmtree(output_directory, ignore_errors=True)
-    with FaultCluster(output_directory.absolute(), parameter_count=parameter_count) as cluster:
+    run_directory = output_directory.absolute() / "soak"
+    shutil.rmtree(run_directory, ignore_errors=True)
+    with FaultCluster(run_directory, parameter_count=parameter_count) as cluster:
         for name in cluster.config.servers:
             log_path = cluster.config.resolve_path("logs", f"{name}.log")
             cluster.processes[name] = create_server_process(cluster.config, name, log_path)
@@ -86,8 +90,8 @@ def main(round_count: int = 1000, parameter_count: int = 1_000_000, output_direc
             cluster.start_all()
             samples = run_with_churn(cluster, round_count)
             violations = find_violations(cluster.collect_evidence())
-    shutil.rmtree(output_directory / "data")
-    (output_directory / "samples.json").write_text(json.dumps(samples))
+    shutil.rmtree(run_directory / "data")
+    (run_directory / "samples.json").write_text(json.dumps(samples))
     grown, kill_count = print_growth(samples, round_count), len(samples["replica-0"])
     print(f"{kill_count} workers killed, {proxy.cut_count} connections cut; violations: {violations or 'none'}")
     print(f"grew by more than {MAX_GROWTH:.0%}: {', '.join(grown) or 'none'}")

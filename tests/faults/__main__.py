@@ -12,6 +12,7 @@ import typer
 
 from pullpush import save_model
 from pullpush.cli.launch.processes import ManagedProcess
+from pullpush.cli.launch.topology import get_worker_indices
 from pullpush.config import Config
 from tests.faults import marks, workload
 from tests.faults.checker import Evidence, find_violations
@@ -51,12 +52,10 @@ def run_hostile_worker(cluster_file: Path, index: int, behavior: str, duration_s
 @app.command("workers")
 def run_workers(cluster_file: Path, history_directory: Path, host: str, train_seconds: float = 1.0):
     """Runs the recorded workers of one host until the run ends, and restarts any that fails."""
-    hosts = [group.host for group in Config.load(cluster_file).document.workers for _ in range(group.count)]
     command = [sys.executable, "-m", "tests.faults", "worker", str(cluster_file), str(history_directory)]
     processes = [
         ManagedProcess(f"worker-{index}", [*command, str(index), f"--train-seconds={train_seconds}"], None)
-        for index, each in enumerate(hosts)
-        if each == host
+        for index in get_worker_indices(Config.load(cluster_file))[host]
     ]
     while processes := [process for process in processes if process.get_exit_code() != 0]:
         for process in processes:
