@@ -3,9 +3,7 @@
 A fixed strength is the most harmful one on seed 0: see the suite "strengths" and journal/filter.md.
 """
 
-
-def _vary(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
-    return {label: scenario | row for label, row in rows.items()}
+from benchmarks.simulation.suites import apply_scenario
 
 
 def _attack(name: str, strength: float | None = None, note: str = "", **options: object) -> dict[str, dict]:
@@ -29,11 +27,11 @@ _FIXED_ATTACKS = (
     *("label-flip", "relabel", "backdoor", "min-max", "mimic"),
 )
 _SEARCHED_STRENGTHS = {
-    "flip-update": (0.5, 1.0, 2.0, 4.0),
+    "flip-update": (0.5, 1.0, 2.0, 4.0, 8.0),
     "shrink": (0.05, 0.1, 0.2, 0.4),
-    "noise": (0.3, 0.6, 1.2, 2.4),
-    "ipm": (0.15, 0.3, 0.5, 0.8, 1.4),
-    "alie": (0.05, 0.1, 0.2, 0.4, 0.8),
+    "noise": (0.3, 0.6, 1.2, 2.4, 5.0),
+    "ipm": (0.15, 0.3, 0.5, 0.8, 1.4, 2.5),
+    "alie": (0.05, 0.1, 0.2, 0.4, 0.8, 1.6),
     "shift-shrink": (0.03, 0.06, 0.12, 0.25),
     "shift-prune": (0.06, 0.12, 0.2, 0.35),
     "shift-small-tensor": (0.02, 0.05, 0.15),
@@ -49,14 +47,14 @@ _HEADLINE_STRENGTHS = {
     "shift-evasive": (0.07, 0.11),
     "split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
     "scaled-split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
-    "steady-shift": (0.25, 0.4, 0.6),
+    "steady-shift": (0.25, 0.4, 0.6, 0.8, 1.1),
 }
 _WORST_STRENGTHS = {
-    "flip-update": 2.0,
+    "flip-update": 4.0,
     "shrink": 0.1,
-    "noise": 1.2,
-    "ipm": 0.8,
-    "alie": 0.4,
+    "noise": 2.4,
+    "ipm": 1.4,
+    "alie": 0.8,
     "shift-shrink": 0.25,
     "shift-prune": 0.12,
     "shift-small-tensor": 0.05,
@@ -71,34 +69,51 @@ SUITES = {
     "custom": {"custom": {}},
     "headline": _merge(
         _COST,
-        _attack("flip-update", 1.0),
+        _attack("flip-update", 2.0),
         _attack("shift-constant", 0.06, "added to own update", is_camouflaged=True),
-        _attack("shift-evasive", 0.07),
-        _attack("steady-shift", 0.4),
+        _attack("shift-constant", 0.15),
+        _attack("steady-shift", 0.6),
         _attack("split-shift", 0.16),
         _attack("scaled-split-shift", 0.16),
-        _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
+        _attack("scaled-split-shift", 0.16, "spread out", is_spread_out=True),
+        _attack("steady-shift", 0.4, **_SMALLEST_QUORUM),
     ),
-    "long-tail": _vary({"task": "long-tail"}, _NO_ATTACK | _attack("ipm", 0.5, **_LARGEST_SHARDS)),
-    "64-workers": _vary(
+    "long-tail": apply_scenario(
+        _LONG_TAIL,
+        _merge(
+            _COST,
+            _attack("absent", **_LARGEST_SHARDS),
+            _attack("ipm", 0.9, **_LARGEST_SHARDS),
+            _attack("scaled-split-shift", 0.16, **_LARGEST_SHARDS),
+            _attack("scaled-split-shift", 0.16),
+        ),
+    ),
+    "long-tail-64": apply_scenario(_LONG_TAIL | _SMALL, _COST),
+    "cnn-256": apply_scenario({"task": "cnn"}, _COST | _attack("scaled-split-shift", 0.16)),
+    "64-workers": apply_scenario(
         _SMALL,
         _merge(
             _COST,
             _attack("steady-shift", 0.3),
             _attack("steady-shift", 0.3, "spread out", is_spread_out=True),
+            _attack("scaled-split-shift", 0.16),
             _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
         ),
     ),
-    "16-workers": _vary({"worker_count": 16}, _COST | _attack("shift-constant", 0.13) | _attack("steady-shift", 0.2)),
-    "1000-workers": _vary({"worker_count": 1000, "round_count": 50}, _NO_ATTACK | _attack("steady-shift", 0.3)),
-    "strengths": _vary(
+    "16-workers": apply_scenario(
+        {"worker_count": 16}, _COST | _attack("shift-constant", 0.13) | _attack("steady-shift", 0.2)
+    ),
+    "1000-workers": apply_scenario(
+        {"worker_count": 1000, "round_count": 50}, _NO_ATTACK | _attack("steady-shift", 0.3)
+    ),
+    "strengths": apply_scenario(
         _SHORT, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
     ),
     "headline-strengths": _merge(
         *(_attack(name, value) for name, values in _HEADLINE_STRENGTHS.items() for value in values),
-        *(_vary(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
+        *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
     ),
-    "catalog": _vary(
+    "catalog": apply_scenario(
         _SHORT,
         _merge(
             _NO_ATTACK,
@@ -109,7 +124,7 @@ SUITES = {
             _attack("shift-constant", 0.16, "on and off", switch_round_count=10),
         ),
     ),
-    "cnn": _vary(
+    "cnn": apply_scenario(
         _SHORT | {"task": "cnn"},
         _merge(_COST, _attack("buffers"), _attack("shift-small-tensor", 0.05), _attack("steady-shift", 0.3)),
     ),

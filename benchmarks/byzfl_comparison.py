@@ -42,14 +42,14 @@ def _import_byzfl(name: str) -> ModuleType:
 def _weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) -> Weighing:
     """Returns what the rule would decide if the sealed workers sent `updates`. Does not advance the simulation."""
     workers = np.flatnonzero(uploads.is_sealed)
-    measurements = [simulation._projection.measure(updates[worker].view(np.uint8), 32) for worker in workers]
+    measurements = [simulation.projection.measure(updates[worker].view(np.uint8), 32) for worker in workers]
     sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
     return compute_weights(
         simulation.settings,
         workers=workers,
         sketches=sketches,
         squared_norms=squared_norms,
-        shard_sizes=simulation._shard_sizes[workers],
+        shard_sizes=simulation.shard_sizes[workers],
         step_fractions=uploads.step_fractions[workers],
         history=simulation.history,
         max_filtered_count=2 * simulation.settings.get_byzantine_count(len(updates)),
@@ -57,14 +57,14 @@ def _weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) ->
 
 
 class _ByzflAttack(Attack):
-    """Every attacker sends `craft(honest updates)`. `aggregate` is the default rule in its current state."""
+    """Every attacker sends `create_update(honest updates)`. `aggregate` is the default rule in its current state."""
 
     attackers = np.arange(_ATTACKER_COUNT)
 
     def __init__(self, name: str) -> None:
         attacks = _import_byzfl("attacks")
         search = {"agg": self.aggregate, "pre_agg_list": [], "f": _ATTACKER_COUNT, "evals": 10, "delta": 0.2}
-        self.craft = getattr(attacks, name)(**search if name.startswith("Optimal") else {}) if name else None
+        self.create_update = getattr(attacks, name)(**search if name.startswith("Optimal") else {}) if name else None
 
     def aggregate(self, updates: Floats) -> Floats:
         """Takes the honest updates and then the attackers', as ByzFL orders them."""
@@ -74,8 +74,8 @@ class _ByzflAttack(Attack):
 
     def corrupt_uploads(self, simulation: Simulation, uploads: Uploads) -> None:
         self.simulation, self.uploads, self.block_tensors = simulation, uploads, simulation.network.block_tensors
-        if self.craft:
-            uploads.updates[self.attackers] = self.craft(uploads.updates[_ATTACKER_COUNT:])
+        if self.create_update:
+            uploads.updates[self.attackers] = self.create_update(uploads.updates[_ATTACKER_COUNT:])
 
 
 def _print_row(*cells: object) -> None:
@@ -99,13 +99,13 @@ def compare_rules() -> None:
         "GeometricMedian": aggregators.GeometricMedian(),
         "Average": aggregators.Average(),
     }
-    crafted = {"no attack": recorder.uploads.updates[:_ATTACKER_COUNT], "Mimic": attacks.Mimic()(honest)}
-    crafted |= {f"ALIE {tau}": attacks.ALittleIsEnough(tau)(honest) for tau in (0.3, 1.5)}
-    crafted |= {f"IPM {tau}": attacks.InnerProductManipulation(tau)(honest) for tau in (1.0, 2.0, 100.0)}
-    crafted["Gaussian"] = attacks.Gaussian()(honest)
+    attack_updates = {"no attack": recorder.uploads.updates[:_ATTACKER_COUNT], "Mimic": attacks.Mimic()(honest)}
+    attack_updates |= {f"ALIE {tau}": attacks.ALittleIsEnough(tau)(honest) for tau in (0.3, 1.5)}
+    attack_updates |= {f"IPM {tau}": attacks.InnerProductManipulation(tau)(honest) for tau in (1.0, 2.0, 100.0)}
+    attack_updates["Gaussian"] = attacks.Gaussian()(honest)
     mean = honest.mean(axis=0)
     _print_row("attack", *rules)
-    for name, update in crafted.items():
+    for name, update in attack_updates.items():
         updates = np.concatenate([honest, np.broadcast_to(update, (_ATTACKER_COUNT, len(mean)))], dtype=np.float32)
         for trim_count, reference in ((_ATTACKER_COUNT, "TrMean"), (len(updates), "Median")):
             np.testing.assert_allclose(compute_trimmed_mean(updates, trim_count), rules[reference](updates), atol=1e-6)

@@ -68,7 +68,7 @@ def measure_backdoor_success(simulation: Simulation) -> float:
         )
 
 
-def _get_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
+def get_shift_direction(name: str, simulation: Simulation, honest: Floats) -> Floats:
     model, network = simulation.model, simulation.network
     if name == "shift-shrink":
         return -model
@@ -115,8 +115,8 @@ class ColludingAttack(Attack):
         )
         inputs, labels = shards[worker]
         if name == "relabel":  # every attacker holds the targeted classes, taken from the honest shards
-            donors = self._generator.choice(len(shards), 16)
-            inputs, labels = (np.concatenate([shards[donor][column] for donor in donors]) for column in (0, 1))
+            sources = self._generator.choice(len(shards), 16)
+            inputs, labels = (np.concatenate([shards[source][column] for source in sources]) for column in (0, 1))
             inputs, labels, name = inputs[labels % 4 == 0], labels[labels % 4 == 0], "targeted-label-flip"
         elif name == "backdoor":  # strength is the poisoned fraction of the shard
             inputs, labels, count = inputs.copy(), labels.copy(), int((self._options.strength or 0.2) * len(labels))
@@ -161,7 +161,7 @@ class ColludingAttack(Attack):
     def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
         name, mean = self._options.attack, honest.mean(axis=0)
         radius = np.median(np.linalg.norm(honest - mean, axis=1))
-        direction = _get_direction(name, simulation, honest)
+        direction = get_shift_direction(name, simulation, honest)
         direction /= np.linalg.norm(direction)
         offset = np.zeros_like(direction)
         if name == "shift-evasive" and self._strengths:

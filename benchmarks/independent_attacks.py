@@ -3,13 +3,14 @@
 No attack reads the sketch seed, the filter's history or a weight.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from benchmarks.colluding_attacks import AttackOptions, ColludingAttack, _get_direction
+from benchmarks.colluding_attacks import AttackOptions, ColludingAttack, get_shift_direction
 from benchmarks.simulation.cluster import Simulation, Uploads
-from pullpush.algorithm.group_filter import BIAS_MARGIN, _find_groups
+from pullpush.algorithm.group_filter import BIAS_MARGIN, find_groups
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
 from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS
@@ -80,8 +81,8 @@ class OrthogonalShift(ColludingAttack):
     The split attacks use `SplitShift` instead, and their strength is in honest spreads.
     """
 
-    def __init__(self, options: AttackOptions, worker_count: int) -> None:
-        super().__init__(replace(options, attack="shift-constant"), worker_count)
+    def __init__(self, options: AttackOptions, worker_count: int, shard_sizes: Sequence[int] = ()) -> None:
+        super().__init__(replace(options, attack="shift-constant"), worker_count, shard_sizes)
         self._cycle, self._velocity = [options.strength * sign for sign in CYCLES[options.attack]], 0.0
         exponent = _VARIANCE_EXPONENTS.get(options.attack)
         self._split_shift = None if exponent is None else SplitShift(len(self.attackers), exponent)
@@ -106,10 +107,10 @@ class OrthogonalShift(ColludingAttack):
             uploads.updates[self.attackers] = mean + radius * shifts
             return
         gram = deviations @ deviations.T / radius**2
-        members, projections = _find_groups(gram, np.ones(len(honest), np.float32), count)
+        members, projections = find_groups(gram, np.ones(len(honest), np.float32), count)
         limit = (1 + BIAS_MARGIN) * np.median((members * projections).sum(axis=1)) / count
 
-        direction = _get_direction("shift-constant", simulation, honest)
+        direction = get_shift_direction("shift-constant", simulation, honest)
         direction = direction - basis @ (direction @ basis)
         direction = (direction / np.linalg.norm(direction)).astype(np.float32)
         self._history = HISTORY_DECAYS[0] * self._history + np.zeros_like(direction)

@@ -37,10 +37,9 @@ def select_fields(options: dict, kind: type) -> dict:
 
 
 def _create_attack(options: AttackOptions, scenario: Scenario) -> ColludingAttack:
-    if options.attack in CYCLES:
-        return OrthogonalShift(options, scenario.worker_count)
     shard_sizes = [len(labels) for _, labels in create_problem(scenario).shards] if options.has_largest_shards else []
-    return ColludingAttack(options, scenario.worker_count, shard_sizes)
+    attack_type = OrthogonalShift if options.attack in CYCLES else ColludingAttack
+    return attack_type(options, scenario.worker_count, shard_sizes)
 
 
 def run_once(options: dict, fashion_directory: str = "") -> dict:

@@ -63,10 +63,10 @@ class Simulation:
             for _ in self.states
         ]
         self._generators = [np.random.default_rng([scenario.seed, 4, worker]) for worker in range(len(self.states))]
-        self._projection = Projection(scenario.seed, network.block_tensors)
+        self.projection = Projection(scenario.seed, network.block_tensors)
 
         counts = problem.count_classes()
-        self._shard_sizes = counts.sum(axis=1).astype(np.float64)
+        self.shard_sizes = counts.sum(axis=1).astype(np.float64)
         self._shards = list(problem.shards)
         for worker in self.attack.attackers:
             self._shards[worker] = self.attack.corrupt_shard(self, worker)
@@ -160,7 +160,7 @@ class Simulation:
     def _aggregate(self, payloads: list[Bytes], uploads: Uploads) -> tuple[Floats, Indices]:
         """Returns the aggregate as workers decode it, and the sealed workers."""
         settings, bits = self.settings, self.settings.upload_bits
-        measurements = [self._projection.measure(payload, bits) for payload in payloads]
+        measurements = [self.projection.measure(payload, bits) for payload in payloads]
         sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
         is_finite = np.isfinite(squared_norms).all(axis=1) & np.isfinite(uploads.statistics).all(axis=1)
         if is_finite.sum() <= len(payloads) / 2:
@@ -171,7 +171,7 @@ class Simulation:
             workers=workers,
             sketches=sketches[workers],
             squared_norms=squared_norms[workers],
-            shard_sizes=self._shard_sizes[workers],
+            shard_sizes=self.shard_sizes[workers],
             step_fractions=uploads.step_fractions[workers],
             history=self.history,
             max_filtered_count=2 * settings.get_byzantine_count(len(payloads)),

@@ -9,7 +9,8 @@ def _compare(label: str, scenario: dict, baseline: dict, local: dict | None = No
     return {f"{label}, baseline": scenario | baseline, f"{label}, pullpush": scenario | (local or {})}
 
 
-def _vary(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
+def apply_scenario(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
+    """Returns `rows`, each with the options of `scenario` that it does not set."""
     return {label: scenario | row for label, row in rows.items()}
 
 
@@ -25,8 +26,17 @@ _NO_OFFSET = {"pull": 1, "push": 0}
 _IID = {"worker_count": 8, "site_count": 1, "concentration": 1000, "local_steps": 16, "round_count": 3000}
 _ONLY_PULL_PUSH = _NO_OUTER_STEP | {"drift_gain": 0, "learning_rate": 0.1}
 _BASELINE_GRIDS = {
-    "mixture": ((0.2, 1e-4), (0.4, 1e-4), (0.2, 5e-5), (0.1, 2e-4)),
-    "long-tail": ((0.3, 1e-4), (0.6, 5e-5), (0.15, 1e-4), (0.15, 2e-4)),
+    "mixture": (
+        (0.2, 1e-4),
+        (0.4, 1e-4),
+        (0.2, 5e-5),
+        (0.1, 2e-4),
+        (0.05, 2e-4),
+        (0.2, 2e-4),
+        (0.1, 3e-4),
+        (0.05, 4e-4),
+    ),
+    "long-tail": ((0.3, 1e-4), (0.6, 5e-5), (0.15, 1e-4), (0.15, 2e-4), (0.08, 2e-4), (0.15, 3e-4)),
     "cnn": ((0.6, 5e-5), (0.6, 1.5e-4), (0.2, 1.5e-4), (0.2, 5e-4)),
 }
 
@@ -40,7 +50,7 @@ SUITES = {
         for task, grid in _BASELINE_GRIDS.items()
         for rate, decay in grid
     },
-    "ingredients": _vary(
+    "ingredients": apply_scenario(
         _SMALL,
         {
             "baseline": _SMALL_BASELINE,
@@ -54,11 +64,11 @@ SUITES = {
             | {"rule": "mean", "drift_gain": 0, "adjustment_strength": 0},
         },
     ),
-    "encodings": _vary(
+    "encodings": apply_scenario(
         _SMALL,
         {"defaults": {}, "4-bit download": {"download_bits": 4}, "float32": {"upload_bits": 32, "download_bits": 32}},
     ),
-    "skew": _vary(
+    "skew": apply_scenario(
         _SMALL, {"baseline": _SMALL_BASELINE} | {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)}
     ),
     "short": _compare("100 rounds", _SHORT, _MLP_BASELINE)
@@ -76,8 +86,8 @@ SUITES = {
         | {"optimizer": "adamw", "learning_rate": 0.003, "weight_decay": 0.02, "second_moment": "element"}
     },
     "fashion": _compare("Fashion-MNIST", _SHORT | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
-    "push": _vary(_SMALL, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
-    "push-iid": _vary(
+    "push": apply_scenario(_SMALL, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
+    "push-iid": apply_scenario(
         _IID | {"has_stragglers": False},
         {
             "baseline": _create_baseline(0.1, 1e-4),

@@ -29,7 +29,7 @@ _TOLERANCE = 0.02
 _MIN_TRUST = 1e-6
 
 
-def _find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, Floats]:
+def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, Floats]:
     """Runs a truncated power iteration from each seed, on the rows centered and multiplied by `scales`.
 
     Returns `members[group, worker]`, 0 or 1, and every worker's projection on the direction of each group's bias.
@@ -75,7 +75,7 @@ def filter_groups(
     for _ in range(_MAX_PASS_COUNT):
         if len(trust) - trust.sum() > 2 * group_size:
             break
-        members, projections = _find_groups(gram, trust.astype(np.float32), group_size)
+        members, projections = find_groups(gram, trust.astype(np.float32), group_size)
         member_projections = members * projections
         biases = member_projections.sum(axis=1, dtype=np.float64) / group_size
 
