@@ -8,6 +8,7 @@ One file per design decision, with the options that were tried and those that fa
 | Accuracy | [recipe](recipe.md) | The outer step, drift correction and their constants |
 | | [adjusted-loss](adjusted-loss.md) | A loss for skewed labels |
 | | [local-curvature](local-curvature.md) | Self-distillation and unlabeled inputs, both rejected |
+| | [outer-preconditioner](outer-preconditioner.md) | SOAP and Adam as the outer step, both rejected |
 | | [pull-push](pull-push.md) | The push's length, and the search for a gain |
 | | [batch-norm](batch-norm.md), [pytorch-frozen-batch-norm](pytorch-frozen-batch-norm.md) | Freezing BatchNorm, and keeping that stable |
 | | [adam](adam.md) | One second moment per tensor |

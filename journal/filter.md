@@ -135,6 +135,17 @@ At 256 workers the cap of 2 cost nothing measurable (91.5 against 90.9 at a cap 
 largest shards cost 5.0 against 6.3. At 64 it cost 0.4 and ten points of the worst class, and the attack 6.5 against 17.
 The default was 4 for an hour, on the strength of the fault-free runs at 64 alone. It is the setting `max_shard_weight`.
 
+The cap of 2 still let the largest shards cost 7.3 points on held-out seeds, the worst figure of P5 by far. On
+`long-tail` at 256 workers, seeds 0 and 1:
+
+| Cap | No attack | Inner-product manipulation at 0.5, by the largest shards |
+|---|---|---|
+| 2 | 90.70, 91.19 | 83.95, 86.44 |
+| **1.25** | 90.39, 91.01 | 88.78, 88.91 |
+
+Their absence alone gave 90.12 on seed 0. The default is now 1.25: it gives up a quarter of a point to gain 3.6. Against that
+cap the most harmful strength is 0.9, which costs 3.3 on seed 0.
+
 ## Step 6: limit what the others do not explain
 
 The steady shift still cost 3.1 points at 256 x 300, at full trust. Step 1's lesson was stated too strongly. Attackers can

@@ -95,6 +95,27 @@ the stricter filter and the share cap), and from 3.80 to **4.07** on `cnn`. The 
 with momentum 0.9 and decay 0.97, 83.4 when frozen from 0.2, and 83.6 with the plain mean too. Its final models are sharp
 (top eigenvalue 48). Why 256 workers are worse than 64 there is open; each passes over its shard four times a round.
 
+## The drift decay, against the split attacks
+
+The split attacks (independent-attack.md) had been searched only at 100 rounds. At 300 rounds a weaker one cost 2.7
+points on seed 0, so the published 2.02 was too low. Their bias is about that of an honest worker's own data, which
+leaves the filter little room. Drift correction multiplies a persistent error of the aggregate by
+`1 + gain / (1 - decay)`, so the decay was lowered instead. `mixture`, 256 workers:
+
+| Decay | Momentum | Amplification | No attack, seeds 0 to 2 | `split-shift` 0.09; 0.11, seed 0 |
+|--:|--:|--:|---|---|
+| 0.96 | 0.85 | 8.5 | 88.91, 88.81, 88.52 | 87.25; 86.19 |
+| 0.93 | 0.85 | 5.3 | 88.42, 88.91, 88.53 | 88.02; 87.79 |
+| 0.93 | 0.9 | 5.3 | 88.65, 88.80, 88.14 | 87.97; 88.01 |
+| 0.9 | 0.9 | 4 | 88.57, 88.29, 88.36 | 87.74 at one strength |
+
+The default is 0.94 with momentum 0.85, between the first two rows. On held-out seeds it cost 0.10 points on `mixture`
+at 256 workers and 0.16 at 64. With a lower decay the most harmful strength moved up, from 0.11 to 0.16, so part of the
+table's gain is that of an attack tuned against the old setting. A strength must be searched again after every change.
+
+The `cnn` task's inner rate went from 0.018 to 0.007 at the same time. On seeds 0 to 2, 0.018 gave 82.78, 80.84 and 82.19,
+and 0.006 gave 83.02, 80.91 and 82.82.
+
 ## Tuning the baseline
 
 | Task | Learning rate / weight decay: accuracy |
