@@ -52,9 +52,9 @@ _HEADLINE_STRENGTHS = {
 _WORST_STRENGTHS = {
     "flip-update": 4.0,
     "shrink": 0.1,
-    "noise": 2.4,
+    "noise": 5.0,
     "ipm": 1.4,
-    "alie": 0.8,
+    "alie": 1.6,
     "shift-shrink": 0.25,
     "shift-prune": 0.12,
     "shift-small-tensor": 0.05,
@@ -89,7 +89,9 @@ SUITES = {
         ),
     ),
     "long-tail-64": apply_scenario(_LONG_TAIL | _SMALL, _COST),
-    "cnn-256": apply_scenario({"task": "cnn"}, _COST | _attack("scaled-split-shift", 0.16)),
+    "cnn-256": apply_scenario(
+        {"task": "cnn"}, _merge(_COST, *(_attack("scaled-split-shift", value) for value in (0.16, 0.22, 0.3)))
+    ),
     "64-workers": apply_scenario(
         _SMALL,
         _merge(
