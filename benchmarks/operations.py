@@ -13,13 +13,13 @@ import time
 from pathlib import Path
 
 import pullpush
-from benchmarks.sync_round import create_tensors, start_workers
+from benchmarks.sync_round import create_tensors, start_workers, wait_for_workers
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import RunSettings
 
 
 @contextlib.contextmanager
-def measure(name):
+def measure_seconds(name):
     started = time.monotonic()
     yield
     print(f"{name}_seconds {time.monotonic() - started:.2f}", flush=True)
@@ -40,22 +40,21 @@ def measure_operations(options, cluster, directory):
     path = cluster.config.path
     pullpush.save_model(cluster.initial_model_path, tensors, specs)
     with pullpush.Client(path, timeout_seconds=600) as client:
-        with measure("start_to_round_0"):
+        with measure_seconds("start_to_round_0"):
             cluster.start()
             client.get_head()
-        with measure("all_rounds"):
-            for worker in start_workers(options, cluster.config, range(cluster.config.worker_count)):
-                worker.join()
-        with measure("join"):
+        with measure_seconds("all_rounds"):
+            wait_for_workers(start_workers(options, cluster.config, range(cluster.config.worker_count)))
+        with measure_seconds("join"):
             pullpush.ArrayWorker(tensors, path, specs=specs, index=0).close()
         for command in ("status", "log", "verify"):
-            with measure(command):
+            with measure_seconds(command):
                 run_command(command, path)
-        with measure("export_old_round"):
+        with measure_seconds("export_old_round"):
             run_command("export", path, "--round", options.rounds - 1, "--output", directory / "old.safetensors")
         cluster.processes["replica-2"].kill()
         shutil.rmtree(cluster.config.get_data_directory("replica-2"))
-        with measure("replica_catch_up"):
+        with measure_seconds("replica_catch_up"):
             cluster.start()
             wait_for_catch_up(client, "replica-2", options.rounds)
 

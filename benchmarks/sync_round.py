@@ -31,7 +31,7 @@ import psutil
 import pullpush
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.cli.inspection.history import History
-from pullpush.cli.launch.topology import plan_servers
+from pullpush.cli.launch.topology import get_worker_indices, plan_servers
 from pullpush.cli.local.local_cluster import LocalCluster
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.demo.stragglers import get_slowdowns
@@ -102,7 +102,14 @@ def start_workers(options, config, indices):
     return processes
 
 
-def summarize(config, first_round=WARMUP_ROUNDS):
+def wait_for_workers(processes):
+    for process in processes:
+        process.join()
+    if failed_count := sum(process.exitcode != 0 for process in processes):
+        raise SystemExit(f"{failed_count} of {len(processes)} workers failed")
+
+
+def summarize_run(config, first_round=WARMUP_ROUNDS):
     """Waits for the run to end, and returns its figures without the warm-up rounds."""
     with pullpush.Client(config.path, timeout_seconds=120) as client:
         collections.deque(client.follow_commits(), maxlen=0)
@@ -176,10 +183,8 @@ def run_local(options):
         pullpush.save_model(cluster.initial_model_path, *create_tensors(options))
         cluster.start()
         workers = start_workers(options, cluster.config, range(options.workers))
-        figures = summarize(cluster.config)
-        for worker in workers:
-            worker.join()
-        assert not any(worker.exitcode for worker in workers), "a worker failed"
+        figures = summarize_run(cluster.config)
+        wait_for_workers(workers)
         print_figures(measure_servers(cluster.config) | figures)
 
 
@@ -206,9 +211,9 @@ def load_config(options):
 
 def run_host_workers(options):
     config = load_config(options)
-    hosts = [group.host for group in config.document.workers for _ in range(group.count)]
-    for worker in start_workers(options, config, [index for index, host in enumerate(hosts) if host == options.host]):
-        worker.join()
+    if not (indices := get_worker_indices(config).get(options.host)):
+        raise SystemExit(f"{config.path} has no workers on --host {options.host}")
+    wait_for_workers(start_workers(options, config, indices))
 
 
 def run_usage(options):
@@ -233,7 +238,7 @@ def main():
         ),
         "workers": run_host_workers,
         "usage": run_usage,
-        "report": lambda options: print_figures(summarize(load_config(options))),
+        "report": lambda options: print_figures(summarize_run(load_config(options))),
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("command", choices=commands, nargs="?", default="local")

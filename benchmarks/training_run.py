@@ -24,7 +24,7 @@ import msgspec
 import torch
 
 import pullpush
-from benchmarks.sync_round import load_config, print_figures, summarize
+from benchmarks.sync_round import load_config, print_figures, summarize_run
 from benchmarks.training_worker import SHIFT_STRENGTH, Job, add_marks, get_arrays, run_worker
 from benchmarks.training_workload import TrainingData
 from pullpush.cli.launch.topology import get_worker_indices
@@ -83,7 +83,7 @@ def wait_for_processes(processes):
 
 def report_run(config, job, data):
     """Waits for the run to end, and verifies its chain. Prints the accuracy at each tenth, and then the figures."""
-    figures, model = summarize(config, first_round=0), data.task.create_model()
+    figures, model = summarize_run(config, first_round=0), data.task.create_model()
     figures = {name: value for name, value in figures.items() if not isinstance(value, list)}
     with pullpush.Client(config.path, timeout_seconds=120) as client:
         records = list(client.verify())
