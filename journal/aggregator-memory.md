@@ -76,3 +76,12 @@ idle for most of a round but not when joiners and the deadline coincide.
 
 The first version had a file per blob, with LRU eviction. Under the soak's churn an aggregator then swung between 43 and 160
 descriptors. With one file, a single recently used blob would pin all of it, so the cache is now cleared as a whole.
+
+## All servers
+
+At 6843ac6, all 32 aggregators of six 256-worker runs peaked at 290 to 336 MB, those with the buffers highest. About 19 MB of the drop
+is the method: earlier runs on real machines used a system Python with SciPy, which Numba imports if it is there. These used a virtual environment
+with the project's dependencies alone.
+
+`rule = "median"` reaches 396 to 406 MB, and 484 with the buffers. There every worker connects to every aggregator, so the probable cause is
+four times the TLS buffers. It is a baseline rule, and was left as it is.

@@ -129,3 +129,7 @@ For the job of 100 rounds, the peers' grid on seed 0 had inner rates of 0.01 to 
 momentum of 0.9; momenta of 0.8 and 0.95 were no better with the earlier loss. With a deadline, its best points took 58 to
 60 rounds to 85%, and without one 55. The manual's rows come from `benchmarks.simulation` with the rule `mean`, float32,
 no drift correction and no pull-push.
+
+The measured time-to-accuracy rows are of d0335f4. At 3a1352c, with a rate of 0.03, pullpush took 7 rounds and 110 s, and on Flower's
+machines 14.6 s a round with 48 workers and 3.5 s with 256 smaller ones. Lowering the drift decay to 0.94 took the longer job from
+37, 48 and 42 rounds to 43, 49 and 42 (simulated).

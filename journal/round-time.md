@@ -147,7 +147,36 @@ header line, `dtype.name`, a finiteness check each. Lines are now cached, and fi
 Over 500 rounds (one machine, three alternated runs each, the new version sharing it with two other runs), catch-up went
 from 12.8 to 5.6 s, the rounds from 38 to 32 s, and `verify` only from 8.3 to 7.0 s, so its cause is elsewhere.
 
-## Not measured yet
+## The result against `baseline`
 
-The 256-worker runs at 13 and 44 s since the pipeline, and alternated runs against `baseline` on separate machines.
+256 workers finishing together, alternated on one set of 64 machines; 10 rounds a run at 6843ac6, and 6 at `baseline`.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Sync time at `baseline`, median / p99, s | 3.42 / 5.08 | 2.83 / 3.00 | 2.64 / 3.27 |
+| At 6843ac6 | 2.62 / 3.09 | 2.26 / 2.89 | 2.23 / 2.45 |
+| Largest aggregator at `baseline`, MB | 608 | 564 | 574 |
+| At 6843ac6 | 322 | 324 | 336 |
+
+The gain is 0.4 to 0.8 s in each pair. The 1.83 s of the pipeline's own run was not repeated: here the median worker delivers in 0.45 s,
+but the last in 0.94 s, and plain TCP differs by 2.6x between these machines. On other machines `baseline` had 83.8% at 13 s, 92.9% at
+44 s and 85.2% with 512 workers; 6843ac6 has 86.5, 94.9 and 82.1%. The 512-worker runs were not alternated, so the code is not ruled
+out as the cause of that loss; its sync time is 2.5 s against 1.9, and the rule explains at most 0.09 s.
+
+On one machine, three alternated runs each (3571472):
+
+| Sync time, s | `baseline` | Now |
+|---|--:|--:|
+| 32 workers x 25M | 1.64 (1.60 to 1.74) | 1.57 (1.51 to 1.59) |
+| 1,000 small workers | 0.49 (0.44 to 0.52) | 0.56 (0.53 to 0.62) |
+
+The second row is a regression. Weighing went from 0.10 to 0.23 s with the limit on a group's unexplained bias (filter.md), and
+`np.linalg.inv` is 43% of its profile. A recursive block inverse took 42 ms in place of 77 with two levels, but the constant added to
+the Gram matrix makes it unstable: a relative error of 5e-6, and 0.46 with four levels. A Cholesky inverse would save about 45 ms
+(computed) and need SciPy, 19 MB in every server, and still end near 0.51 s. The defense is worth more than the aim, so the miss stands.
+
+The runs with a lossy site and with slow links first looked 1.4 s slower than their control, unlike earlier ones. A second control after
+them was just as slow, with the same site taking 387 steps in place of 435: its machines had slowed down. The run with unequal sites
+came just before, and its slow site had 369 steps, so it probably has both causes; an earlier one took 15.3 s a round against 15.2.
+
 Comparisons with other systems are in peer-benchmarks.md.
