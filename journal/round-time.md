@@ -175,6 +175,18 @@ The second row is a regression. Weighing went from 0.10 to 0.23 s with the limit
 the Gram matrix makes it unstable: a relative error of 5e-6, and 0.46 with four levels. A Cholesky inverse would save about 45 ms
 (computed) and need SciPy, 19 MB in every server, and still end near 0.51 s. The defense is worth more than the aim, so the miss stands.
 
+`benchmarks.operations` at `baseline` and at 9dc4412, in seconds (one machine, the median of three alternated runs):
+
+| Model and run | Start | Join | `log` | `export` | `verify` | Catch-up |
+|---|--:|--:|--:|--:|--:|--:|
+| 25M, 31 rounds | 6.5, 2.8 | 2.5, 3.3 | 1.6, 0.7 | 5.0, 3.7 | 7.6, 5.3 | 5.7, 6.2 |
+| 250M, 3 rounds | 13.1, 10.5 | 3.3, 3.5 | 1.3, 0.6 | 8.3, 7.8 | 7.7, 6.4 | 9.2, 8.1 |
+| 2,000 rounds | 4.0, 3.9 | 0.1, 0.1 | 1.5, 0.7 | 1.2, 1.1 | 6.5, 4.5 | 9.9, 10.4 |
+| 1,000 tensors | 4.5, 3.0 | 0.3, 0.3 | 1.5, 0.6 | 1.7, 1.2 | 12.2, 7.5 | 11.9, 9.1 |
+
+Joining is the one loss outside the range: 2.3 to 2.8 s, against 2.9 to 3.8 now. The suspects are the cache in a file and the smaller TLS
+reads (aggregator-memory.md); they were not timed apart.
+
 The runs with a lossy site and with slow links first looked 1.4 s slower than their control, unlike earlier ones. A second control after
 them was just as slow, with the same site taking 387 steps in place of 435: its machines had slowed down. The run with unequal sites
 came just before, and its slow site had 369 steps, so it probably has both causes; an earlier one took 15.3 s a round against 15.2.
