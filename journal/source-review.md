@@ -13,6 +13,7 @@ All of `src/` was read against the manual, and each suspicion was run before any
 | `save_model` with metadata that is not text wrote an unreadable file | Sorting the header had bypassed the library's check | The library sees the metadata first. |
 | `init night/` wrote a file named `night`, with the keys beside it in the current directory | Only an existing directory counted as one | A new path with no suffix is a directory. |
 | `wait` replaced a user's own `model.safetensors` after `init cluster.toml` in the project's directory | Only `demo` and `run` checked for foreign output files | `init` refuses such a directory too. |
+| A stopped local run could not resume once another process had taken one of its ports; seen once in 627 parallel tests | The ports are random, and reserved only while a launcher runs | One displaced server gets a new port. Several may be the run's own servers, so that is still refused. A moved etcd member keeps its old peer URL until it next rejoins, and votes over the connections that it opens. |
 | The systemd units would crash-loop for a user with no writable home directory | Numba raises at import if it has nowhere to cache; reproduced without systemd | The units set `NUMBA_CACHE_DIR`. |
 
 ## Left as it is

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 
 import numpy as np
@@ -11,8 +12,10 @@ import psutil
 import pytest
 import safetensors.numpy
 
+from pullpush.cli.local.local_cluster import LOOPBACK, LocalCluster
 from pullpush.client import Client
 from pullpush.config import Config
+from pullpush.errors import ConfigError
 from pullpush.protocol.model_file import load_model
 from tests.cli.commands import (
     SCRIPT,
@@ -86,6 +89,24 @@ def test_signal_leaves_no_process_and_the_same_command_resumes(tmp_path, number,
     assert "after round 2" in run_pullpush(*arguments).stderr
     assert read_rounds(directory)[1]["model_hash"] == head.commit.model_hash
     assert len(read_rounds(directory)) == 4
+
+
+@pytest.mark.parametrize(
+    ("etcd_option", "name", "field"), [("--no-etcd", "replica-1", "port"), ("--etcd", "etcd-0", "peer_port")]
+)
+def test_run_resumes_although_another_process_took_a_port(tmp_path, etcd_option, name, field):
+    directory, gate = tmp_path / "run", tmp_path / "gate"
+    arguments = get_arguments(directory, etcd_option, script_options=["--gate", gate])
+    with start_pullpush(*arguments) as launcher:
+        wait_for_stored_round(directory, 2)
+        config, descendants = Config.load(directory / "cluster.toml"), psutil.Process(launcher.pid).children(True)
+        with LocalCluster.resume(config) as duplicate, pytest.raises(ConfigError, match="in use by another process"):
+            duplicate.start()
+    wait_until(lambda: not any(map(is_alive, descendants)))
+    gate.touch()
+    with socket.create_server((LOOPBACK, getattr(config.servers[name], field))):
+        run_pullpush(*arguments)
+    assert [line["round"] for line in read_rounds(directory)] == [1, 2, 3, 4]
 
 
 def test_dead_servers_and_workers_are_restarted(tmp_path):

@@ -8,11 +8,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.cli.launch.etcd_gateway import EtcdGateway
 from pullpush.cli.launch.processes import stop_processes
 from pullpush.cli.launch.topology import create_server_process, plan_servers
-from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.credentials import create_credentials
 from pullpush.protocol.transport import is_listening
@@ -112,6 +114,27 @@ class LocalCluster:
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
         return cluster
+
+    @classmethod
+    def resume(cls, config: Config) -> Self:
+        """Reserves a stopped run's ports, and moves a server whose port another process has taken since.
+
+        If several servers' ports are in use, they may be this run's own servers, so none is moved and `start` refuses.
+        """
+        ports = PortReservations()
+
+        def reserve_ports(server: ServerSpec) -> ServerSpec:
+            port, peer_port = (
+                each and (each if ports.reserve_port(each) else ports.allocate_port())
+                for each in (server.port, server.peer_port)
+            )
+            return replace(server, port=port, peer_port=peer_port)
+
+        servers = tuple(map(reserve_ports, config.document.servers))
+        if len(set(servers) - set(config.document.servers)) == 1:
+            config = Config(replace(config.document, servers=servers), config.path)
+            config.document.save(config.path)
+        return cls(config, ports)
 
     def __enter__(self) -> Self:
         return self

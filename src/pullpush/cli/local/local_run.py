@@ -92,7 +92,7 @@ class LocalRun:
                 config = Config.load(directory / CLUSTER_FILE_NAME)
                 if config.resolve_path(config.run.data_directory).exists():
                     record.check_options(directory, options.fixed_options)
-                    with LocalCluster(_update_config(config, options, record)) as cluster:
+                    with LocalCluster.resume(_update_config(config, options, record)) as cluster:
                         record = replace(record, finish_by=options.finish_by)
                         record.save(directory)
                         yield cls(cluster, record)
