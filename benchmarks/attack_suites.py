@@ -98,15 +98,18 @@ SUITES = {
             _COST,
             _attack("steady-shift", 0.3),
             _attack("steady-shift", 0.3, "spread out", is_spread_out=True),
+            _attack("steady-shift", 0.5),
             _attack("scaled-split-shift", 0.16),
             _attack("steady-shift", 0.2, **_SMALLEST_QUORUM),
+            _attack("steady-shift", 0.35, **_SMALLEST_QUORUM),
         ),
     ),
     "16-workers": apply_scenario(
         {"worker_count": 16}, _COST | _attack("shift-constant", 0.13) | _attack("steady-shift", 0.2)
     ),
     "1000-workers": apply_scenario(
-        {"worker_count": 1000, "round_count": 50}, _NO_ATTACK | _attack("steady-shift", 0.3)
+        {"worker_count": 1000, "round_count": 50},
+        _COST | _attack("steady-shift", 0.3) | _attack("steady-shift", 0.6),
     ),
     "strengths": apply_scenario(
         _SHORT, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))

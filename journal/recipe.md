@@ -128,6 +128,17 @@ and 0.006 gave 83.02, 80.91 and 82.82.
 | AdamW, 64 workers, 100 rounds | 0.003 / 0.03: 87.9; 0.003 / 0.1: 88.0; **0.01 / 0.03: 89.4** |
 | Fashion-MNIST, 128 workers | **0.1 / 2e-3: 89.0**, the best of six in the first study |
 
+Most of those points came from smaller fleets, so the grids were repeated at 256 workers on seed 0 (the suite `baseline-grid`):
+
+| Task | Learning rate / weight decay: accuracy |
+|---|---|
+| mixture | 0.2 / 1e-4: 89.49; 0.4 / 1e-4: 89.50; 0.2 / 5e-5: 89.44; 0.2 / 2e-4: 89.59; **0.1 / 2e-4: 89.86**; 0.1 / 3e-4: 89.77; 0.05 / 2e-4: 89.22; 0.05 / 4e-4: 88.89 |
+| long-tail | 0.3 / 1e-4: 91.94; 0.6 / 5e-5: 91.53; 0.15 / 1e-4: 91.92; **0.15 / 2e-4: 92.08**; 0.15 / 3e-4: 91.89; 0.08 / 2e-4: 91.90 |
+| cnn | **0.6 / 5e-5: 86.01**; 0.6 / 1.5e-4: 85.75; 0.2 / 1.5e-4: 85.75; 0.2 / 5e-4: 85.45 |
+
+The two new best points were noise: on the held-out seeds they reached 89.70 and 92.21, against 89.84 and 92.29 for the
+earlier points. The higher baselines are the ones reported.
+
 The baselines for 30 and 100 rounds, 1,000 workers and 8 IID workers were extrapolated from these. The baselines had far
 fewer tuning runs than the recipe, so the true gaps may be slightly larger.
 
