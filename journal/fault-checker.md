@@ -171,3 +171,22 @@ Four alarms were the suite's own:
   threads, so those last reads are checked too. A program that uses `Client` after its main thread has ended gets the same error.
 
 `tests/faults/test_harness.py` widens the last two races. Both tests failed with the original messages before the changes.
+
+## Five replicas, and takeovers on overloaded cores
+
+Every earlier history had three replicas, three etcd members and, on one machine, one aggregator per site, although the design
+allows five and real sites have several. `--replica-count 5 --aggregator-count 8` found no violation in 540 faults.
+
+While six clusters shared seven cores, a lost leader added up to 10.0 s, and 18.2 s with five replicas. In both cases the
+successor answered nothing for about 4 to 7 s and lost its lease. The first guess was a lazy import or a compilation in a
+process's first term. To tell work from waiting, a task in each coordinator logged every gap of its event loop with the
+thread's scheduler statistics, while the leader was killed again and again (measured on one machine):
+
+| Load on the seven cores | Longest gap | Of that, CPU | Of that, in the run queue | Expired leases |
+|---|--:|--:|--:|---|
+| Five clusters | 0.24 s | 0.11 s | 0.13 s | Not counted; ten takeovers added 0.8 to 1.3 s |
+| Six clusters in two sessions, and three busy loops in a third | 3.24 s | 0.13 s | 3.11 s | 46 |
+
+So no step is slow by itself: about 0.1 s of work outlasts the 2 s lease when the process gets 4% of a core. The earlier
+unexplained leader loss of 10.6 s was also on an overloaded machine, and probably had this cause. A longer lease was not tried,
+since it would slow the takeovers that wait for it on healthy machines. Which work takes the 0.1 s was not traced.
