@@ -187,6 +187,9 @@ the Gram matrix makes it unstable: a relative error of 5e-6, and 0.46 with four 
 Joining is the one loss outside the range: 2.3 to 2.8 s, against 2.9 to 3.8 now. The suspects are the cache in a file and the smaller TLS
 reads (aggregator-memory.md); they were not timed apart.
 
+The worker's own code takes 14.5 ms of a ResNet-50 step of 5.5 to 5.8 s, 0.25 and 0.27% in two runs on one heavily loaded machine. The
+end-to-end ratio is noise there: +14% over 10 steps, and -1% over 24.
+
 The runs with a lossy site and with slow links first looked 1.4 s slower than their control, unlike earlier ones. A second control after
 them was just as slow, with the same site taking 387 steps in place of 435: its machines had slowed down. The run with unequal sites
 came just before, and its slow site had 369 steps, so it probably has both causes; an earlier one took 15.3 s a round against 15.2.
