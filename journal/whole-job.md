@@ -36,14 +36,19 @@ depending on the machine. The median round took 3.0 s, of which 0.35 s summed an
 
 Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. docs/whole-job.md has the figures.
 The fault schedule was fixed before the first fault, by wall-clock time. The checker found no violation in 717,000 events.
+`long-tail` ran later, once and alone, on commit 9dc4412 and 72 cores: no violation in 240,000 events.
 
 | Accuracy at round | 30 | 60 | 120 | 180 | 210 | 240 | 300 | Simulated, 300 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | `mixture`, fault-free | 82.54 | 85.46 | 87.59 | 88.58 | 88.82 | 88.97 | 88.93 | 88.69 |
-| `mixture`, attackers and faults | 81.94 | 85.17 | 87.25 | 88.50 | 88.71 | 88.62 | 88.55 | |
+| `mixture`, attackers and faults | 81.94 | 85.17 | 87.25 | 88.50 | 88.71 | 88.62 | 88.55 | 88.58, without the faults |
 | `cnn`, fault-free | 49.15 | 53.58 | 53.88 | 77.76 | 79.07 | 80.03 | 81.22 | 81.42 |
+| `long-tail`, fault-free | 85.44 | 87.94 | 89.71 | 90.41 | 90.52 | 90.31 | 90.14 | 90.61 |
 
-- The simulator agrees with real processes within 0.25 points, once in each direction.
+- On `mixture` and `cnn`, the simulator agrees with real processes within 0.25 points, in both directions.
+- `long-tail` is 2.53 behind full synchronization, against 2.06 in the simulator, where seed 10 is the worst of three. It is
+  0.2 to 0.5 below the simulated curve at every tenth of the run, and both curves fall after round 210 (by 0.38 and 0.12).
+  One run cannot separate noise from a systematic difference. The shards have 40 to 29,114 samples; a machine with 32 workers used under 2 GB.
 - With attackers and faults the run is 1.04 behind full synchronization, just outside P6. The loss of 0.38 against the
   fault-free run is not split between attack and faults, since no run had only one of them. The gap was 0.60 at round 30,
   before any fault, and 0.34 at round 120, just after the site cut, so the curve shows no cost of the cut.
