@@ -90,7 +90,13 @@ SUITES = {
     ),
     "long-tail-64": apply_scenario(_LONG_TAIL | _SMALL, _COST),
     "cnn-256": apply_scenario(
-        {"task": "cnn"}, _merge(_COST, *(_attack("scaled-split-shift", value) for value in (0.16, 0.22, 0.3)))
+        {"task": "cnn"},
+        _merge(
+            _COST,
+            _attack("flip-update", 2.0),
+            _attack("steady-shift", 0.6),
+            *(_attack("scaled-split-shift", value) for value in (0.16, 0.22, 0.3)),
+        ),
     ),
     "64-workers": apply_scenario(
         _SMALL,
