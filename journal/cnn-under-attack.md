@@ -28,3 +28,30 @@ into most groups, and so raises that median. The alternative takes a multiple of
 
 With no change, `steady-shift` at 0.4 and 0.6 costs 1.8 and 2.8, and `flip-update` at 2.0 costs 3.3. On `mixture` without an
 attack, the quantile limit gives 88.78 at 1.3 and 88.92 at 1.1, against 88.75.
+
+On held-out seeds, the plain `flip-update` costs 4.6 points (6.2 on one seed), and 15 of the worst site. The attackers
+sit in one site, so the likely cause is that they cancel that site's honest updates.
+
+## Changes together
+
+Every row has the quantile limit at 1.3. Points lost are in parentheses.
+
+| Also | No attack | `scaled-split-shift` | `flip-update` 2.0 |
+|---|--:|---|---|
+| Weight decay 8e-4 | 82.52 | 80.77 at 0.15; 79.29 at 0.21 (3.2) | 79.77 (2.8) |
+| Weight decay 2e-3 | 82.14 | 80.44 at 0.15; 80.11 at 0.21 (2.0) | 79.64 (2.5) |
+| Weight decay 8e-4, drift gain 0.2 | 81.98 | 81.00 at 0.18 (1.0) | 80.15 (1.8) |
+| Weight decay 8e-4, `CLIP_FACTOR` 0.9, not 1.25 | 82.42 | not run | **81.11 (1.3)** |
+| Weight decay 8e-4, seed 1 | 80.64 (80.47 with no change) | 77.78 at 0.18 (2.9); 76.08 at 0.22 with no change (4.4) | not run |
+
+The gains of the quantile limit and of weight decay did not add up. The tighter clip more than halves the damage of
+`flip-update`, at no visible cost. A lower drift gain helps against both attacks, and costs half a point without one.
+
+On `mixture`, the quantile limit takes the split shift from 2.3 points to 1.6 (87.59 at 0.12 and 87.23 at 0.16). On `long-tail`
+without an attack it gives 90.56 against 90.25, although honest trust falls to 0.86.
+
+## Next
+
+Most of these are one seed and one or two strengths, and the most harmful strength moves with every change. The candidate is the
+quantile limit, `CLIP_FACTOR` 0.9 and weight decay 8e-4, with a drift gain between 0.2 and 0.3. It needs more seeds, a new search
+of the strengths, and the clip's cost on `long-tail` and in small fleets (clipping.md).
