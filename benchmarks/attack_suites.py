@@ -1,9 +1,9 @@
 """The runs behind docs/robustness.md. A row holds fields of Scenario, AttackOptions and AlgorithmSettings.
 
-A fixed strength is the most harmful one on seed 0: see the suite "strengths" and journal/filter.md.
+The suites "strengths" and "headline-strengths" search the strengths on seed 0. Other fleets and tasks try only a few.
 """
 
-from benchmarks.simulation.suites import apply_scenario
+from benchmarks.simulation.suites import SHORT_RUN, SMALL_FLEET, apply_scenario
 
 
 def _attack(name: str, strength: float | None = None, note: str = "", **options: object) -> dict[str, dict]:
@@ -17,8 +17,6 @@ def _merge(*rows: dict[str, dict]) -> dict[str, dict]:
 
 _NO_ATTACK = {"no attack": {}}
 _COST = _NO_ATTACK | {"no attack, rule mean": {"rule": "mean"}}
-_SMALL = {"worker_count": 64}
-_SHORT = _SMALL | {"round_count": 100}
 _LONG_TAIL = {"task": "long-tail"}
 _SMALLEST_QUORUM = {"note": "smallest quorum", "sealed_fraction": 0.56}
 _LARGEST_SHARDS = {"note": "largest shards", "has_largest_shards": True}
@@ -88,7 +86,7 @@ SUITES = {
             _attack("scaled-split-shift", 0.16),
         ),
     ),
-    "long-tail-64": apply_scenario(_LONG_TAIL | _SMALL, _COST),
+    "long-tail-64": apply_scenario(_LONG_TAIL | SMALL_FLEET, _COST),
     "cnn-256": apply_scenario(
         {"task": "cnn"},
         _merge(
@@ -99,7 +97,7 @@ SUITES = {
         ),
     ),
     "64-workers": apply_scenario(
-        _SMALL,
+        SMALL_FLEET,
         _merge(
             _COST,
             _attack("steady-shift", 0.3),
@@ -118,14 +116,14 @@ SUITES = {
         _COST | _attack("steady-shift", 0.3) | _attack("steady-shift", 0.6),
     ),
     "strengths": apply_scenario(
-        _SHORT, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
+        SHORT_RUN, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
     ),
     "headline-strengths": _merge(
         *(_attack(name, value) for name, values in _HEADLINE_STRENGTHS.items() for value in values),
         *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
     ),
     "catalog": apply_scenario(
-        _SHORT,
+        SHORT_RUN,
         _merge(
             _NO_ATTACK,
             *map(_attack, _FIXED_ATTACKS),
@@ -136,7 +134,7 @@ SUITES = {
         ),
     ),
     "cnn": apply_scenario(
-        _SHORT | {"task": "cnn"},
+        SHORT_RUN | {"task": "cnn"},
         _merge(_COST, _attack("buffers"), _attack("shift-small-tensor", 0.05), _attack("steady-shift", 0.3)),
     ),
 }

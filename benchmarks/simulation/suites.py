@@ -18,8 +18,8 @@ def apply_scenario(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
 _MLP_BASELINE = _create_baseline(0.2, 1e-4)
 _CNN_BASELINE = _create_baseline(0.6, 5e-5)
 _SMALL_BASELINE = _create_baseline(0.1, 1e-4)
-_SMALL = {"worker_count": 64}
-_SHORT = _SMALL | {"round_count": 100}
+SMALL_FLEET = {"worker_count": 64}
+SHORT_RUN = SMALL_FLEET | {"round_count": 100}
 _NO_OUTER_STEP = {"outer_rate": 1, "outer_momentum": 0}
 _NO_OFFSET = {"pull": 1, "push": 0}
 # Few workers, short periods and IID shards: the setting for which pull-push was proposed.
@@ -51,7 +51,7 @@ SUITES = {
         for rate, decay in grid
     },
     "ingredients": apply_scenario(
-        _SMALL,
+        SMALL_FLEET,
         {
             "baseline": _SMALL_BASELINE,
             "defaults": {},
@@ -65,28 +65,29 @@ SUITES = {
         },
     ),
     "encodings": apply_scenario(
-        _SMALL,
+        SMALL_FLEET,
         {"defaults": {}, "4-bit download": {"download_bits": 4}, "float32": {"upload_bits": 32, "download_bits": 32}},
     ),
     "skew": apply_scenario(
-        _SMALL, {"baseline": _SMALL_BASELINE} | {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)}
+        SMALL_FLEET,
+        {"baseline": _SMALL_BASELINE} | {f"Dirichlet {value}": {"concentration": value} for value in (0.3, 1.0)},
     ),
-    "short": _compare("100 rounds", _SHORT, _MLP_BASELINE)
-    | _compare("30 rounds", _SMALL | {"round_count": 30}, _MLP_BASELINE),
+    "short": _compare("100 rounds", SHORT_RUN, _MLP_BASELINE)
+    | _compare("30 rounds", SMALL_FLEET | {"round_count": 30}, _MLP_BASELINE),
     "16-workers": _compare("16 workers", {"worker_count": 16}, _SMALL_BASELINE),
     "1000-workers": _compare("1,000 workers", {"worker_count": 1000}, _create_baseline(0.4, 1e-4)),
     "adamw": _compare(
         "AdamW",
-        _SHORT | {"optimizer": "adamw"},
+        SHORT_RUN | {"optimizer": "adamw"},
         _create_baseline(0.01, 0.03),
         {"learning_rate": 0.006, "weight_decay": 0.01},
     )
     | {
-        "AdamW, own second moments": _SHORT
+        "AdamW, own second moments": SHORT_RUN
         | {"optimizer": "adamw", "learning_rate": 0.003, "weight_decay": 0.02, "second_moment": "element"}
     },
-    "fashion": _compare("Fashion-MNIST", _SHORT | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
-    "push": apply_scenario(_SMALL, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
+    "fashion": _compare("Fashion-MNIST", SHORT_RUN | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
+    "push": apply_scenario(SMALL_FLEET, {"no pull-push": _NO_OFFSET, "push 0.05": {}, "push 0.3": {"push": 0.3}}),
     "push-iid": apply_scenario(
         _IID | {"has_stragglers": False},
         {
