@@ -38,7 +38,7 @@ def wait_for_catch_up(client, name, round_number):
 def measure_operations(options, cluster, directory):
     tensors, specs = create_tensors(options)
     path = cluster.config.path
-    pullpush.save_model(cluster.initial_model_path, tensors, specs)
+    pullpush.save_model(cluster.config.initial_model_path, tensors, specs)
     with pullpush.Client(path, timeout_seconds=600) as client:
         with measure_seconds("start_to_round_0"):
             cluster.start()

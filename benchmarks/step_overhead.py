@@ -62,7 +62,7 @@ def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor
         LocalCluster.create(Path(directory), run, worker_count=1) as cluster,
     ):
         arrays = {name: convert_to_array(tensor) for name, tensor in tensors.items()}
-        save_model(cluster.initial_model_path, arrays, describe_tensors(tensors))
+        save_model(cluster.config.initial_model_path, arrays, describe_tensors(tensors))
         cluster.start()
         hook_times: list[float] = []
         add_timers(optimizers[1], hook_times)

@@ -180,7 +180,7 @@ def run_local(options):
             aggregators_per_site=options.aggregators_per_site,
         ) as cluster,
     ):
-        pullpush.save_model(cluster.initial_model_path, *create_tensors(options))
+        pullpush.save_model(cluster.config.initial_model_path, *create_tensors(options))
         cluster.start()
         workers = start_workers(options, cluster.config, range(options.workers))
         figures = summarize_run(cluster.config)

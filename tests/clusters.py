@@ -9,6 +9,6 @@ from pullpush.cli.local.local_cluster import LocalCluster
 @contextlib.contextmanager
 def start_array_cluster(directory, tensors, run, *, worker_count=1, **options):
     with LocalCluster.create(directory, run, worker_count=worker_count, **options) as cluster:
-        save_model(cluster.initial_model_path, tensors)
+        save_model(cluster.config.initial_model_path, tensors)
         cluster.start()
         yield cluster

@@ -97,7 +97,7 @@ def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, tol
     run = RunSettings(rounds=round_count, local_steps=step_count, min_local_steps=step_count, quorum=worker_count)
     options = {"worker_count": worker_count, "site_count": 2, "shard_sizes": task.shard_sizes, "sketch_seed": 0}
     with LocalCluster.create(tmp_path, run, algorithm=settings, **options) as cluster:
-        save_module(cluster.initial_model_path, task.create_model())
+        save_module(cluster.config.initial_model_path, task.create_model())
         cluster.start()
         run_workers(train, worker_count)
         expected = read_state_dict(cluster)

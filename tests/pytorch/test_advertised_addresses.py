@@ -46,7 +46,7 @@ def test_run_commits_through_forwarded_ports(tmp_path):
         ports = stack.enter_context(contextlib.closing(PortReservations()))
         servers = [replace(each, listen_port=ports.allocate_port()) for each in cluster.config.document.servers]
         replace(cluster.config.document, servers=tuple(servers)).save(cluster.config.path)
-        save_module(cluster.initial_model_path, model)
+        save_module(cluster.config.initial_model_path, model)
         forwarders = [
             stack.enter_context(Forwarder(each)) for each in Config.load(cluster.config.path).document.servers
         ]

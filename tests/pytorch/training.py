@@ -38,7 +38,7 @@ def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=L
     run = RunSettings(**{"quorum": worker_count, "min_local_steps": run_settings["local_steps"]} | run_settings)
     options = {"worker_count": worker_count, "site_count": site_count, "algorithm": algorithm}
     with LocalCluster.create(directory, run, **options) as cluster:
-        save_module(cluster.initial_model_path, model)
+        save_module(cluster.config.initial_model_path, model)
         cluster.start()
         yield cluster
 

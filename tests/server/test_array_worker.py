@@ -15,7 +15,7 @@ TENSORS = {"weight": np.zeros(512, np.float32)}
 @pytest.fixture
 def cluster(tmp_path):
     with LocalCluster.create(tmp_path, RunSettings(rounds=1, local_steps=10), worker_count=1) as cluster:
-        pullpush.save_model(cluster.initial_model_path, TENSORS)
+        pullpush.save_model(cluster.config.initial_model_path, TENSORS)
         yield cluster
 
 

@@ -99,6 +99,28 @@ def test_failed_download_is_not_cached():
     assert asyncio.run(run()) == CONTENT + b"/first"
 
 
+def test_download_that_fails_after_a_clear_leaves_its_successor_cached(monkeypatch):
+    monkeypatch.setattr(blob_cache, "MAX_BLOB_COUNT", 2)
+    transport = StubTransport()
+
+    async def run():
+        cache, failure = BlobCache(transport, "a"), asyncio.get_running_loop().create_future()
+        with monkeypatch.context() as patch:
+            patch.setattr(blob_cache.ReplicaSource, "read_from_any", lambda *_: failure)
+            stale_read = asyncio.create_task(cache.open_blob("/first"))
+            for _ in range(2):  # One step starts the reader, and one its download.
+                await asyncio.sleep(0)
+        for path in ("/second", "/third", "/first"):
+            await cache.open_blob(path)
+        failure.set_exception(UnavailableError("no replica answered"))
+        with pytest.raises(UnavailableError):
+            await stale_read
+        return await read_all(await cache.open_blob("/first"))
+
+    assert asyncio.run(run()) == CONTENT + b"/first"
+    assert len(transport.requests) == 3
+
+
 def test_full_disk_serves_the_blob_uncached(monkeypatch, caplog):
     with open("/dev/full", "wb", buffering=0) as full_file:
         monkeypatch.setattr(tempfile, "TemporaryFile", lambda buffering: full_file)

@@ -13,7 +13,7 @@ def test_final_round_is_a_plain_average_when_finish_by_has_passed(tmp_path):
     tensors = {"weight": np.zeros(512, np.float32)}
     run = RunSettings(rounds=100, local_steps=10, finish_by=datetime.now(UTC))
     with LocalCluster.create(tmp_path, run, worker_count=1) as cluster:
-        pullpush.save_model(cluster.initial_model_path, tensors)
+        pullpush.save_model(cluster.config.initial_model_path, tensors)
         cluster.start()
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             worker.begin_round()

@@ -110,5 +110,6 @@ class BlobCache:
         try:
             return await self._replicas.read_from_any(download_from)
         except BaseException:
-            self._downloads.pop(path, None)
+            if self._downloads.get(path) is asyncio.current_task():  # After `_clear`, the entry is a later download.
+                del self._downloads[path]
             raise

@@ -85,7 +85,6 @@ class LocalCluster:
     def __init__(self, config: Config, ports: PortReservations | None = None) -> None:
         self.config = config
         self.log_directory = config.resolve_path("logs")
-        self.initial_model_path = config.initial_model_path
         self.processes = {
             name: create_server_process(config, name, self.log_directory / f"{name}.log") for name in config.servers
         }
@@ -105,7 +104,7 @@ class LocalCluster:
         shard_sizes: Sequence[float] | None = None,
         sketch_seed: int | None = None,
     ) -> Self:
-        """Writes a cluster file and credentials to `directory`. Save a model to `initial_model_path`, then `start`."""
+        """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
         ports, workers = PortReservations(), plan_worker_groups(worker_count, site_count, shard_sizes)
         site_hosts = {group.site: [LOOPBACK] * aggregators_per_site for group in workers}
         servers = plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())
