@@ -1,6 +1,6 @@
 """The runs behind docs/robustness.md. A row holds fields of Scenario, AttackOptions and AlgorithmSettings.
 
-The suites "strengths" and "headline-strengths" search the strengths on seed 0. Other fleets and tasks try only a few.
+The suites whose names end in "strengths" search the strengths on seed 0. Other fleets and tasks try only a few.
 """
 
 from benchmarks.simulation.suites import SHORT_RUN, SMALL_FLEET, apply_scenario
@@ -13,6 +13,10 @@ def _attack(name: str, strength: float | None = None, note: str = "", **options:
 
 def _merge(*rows: dict[str, dict]) -> dict[str, dict]:
     return {label: options for row in rows for label, options in row.items()}
+
+
+def _list_strengths(strengths: dict[str, tuple[float, ...]]) -> dict[str, dict]:
+    return _merge(*(_attack(name, value) for name, values in strengths.items() for value in values))
 
 
 _NO_ATTACK = {"no attack": {}}
@@ -41,12 +45,11 @@ _SEARCHED_STRENGTHS = {
 }
 _HEADLINE_STRENGTHS = {
     "flip-update": (1.0, 2.0, 4.0),
-    "shift-constant": (0.1, 0.15),
-    "shift-evasive": (0.07, 0.11),
-    "split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
-    "scaled-split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
-    "steady-shift": (0.25, 0.4, 0.6, 0.8, 1.1),
+    "split-shift": (0.125, 0.16, 0.2),
+    "scaled-split-shift": (0.1, 0.125, 0.16, 0.2),
+    "steady-shift": (0.25, 0.4, 0.6, 0.8),
 }
+_CNN_STRENGTHS = {"flip-update": (1.0, 2.0, 4.0), "scaled-split-shift": (0.18, 0.22, 0.26), "steady-shift": (0.4, 0.6)}
 _WORST_STRENGTHS = {
     "flip-update": 4.0,
     "shrink": 0.1,
@@ -87,6 +90,7 @@ SUITES = {
         ),
     ),
     "long-tail-64": apply_scenario(_LONG_TAIL | SMALL_FLEET, _COST),
+    "long-tail-16": apply_scenario(_LONG_TAIL | {"worker_count": 16}, _COST),
     "cnn-256": apply_scenario(
         {"task": "cnn"},
         _merge(
@@ -115,13 +119,12 @@ SUITES = {
         {"worker_count": 1000, "round_count": 50},
         _COST | _attack("steady-shift", 0.3) | _attack("steady-shift", 0.6),
     ),
-    "strengths": apply_scenario(
-        SHORT_RUN, _merge(*(_attack(name, value) for name, values in _SEARCHED_STRENGTHS.items() for value in values))
-    ),
+    "strengths": apply_scenario(SHORT_RUN, _list_strengths(_SEARCHED_STRENGTHS)),
     "headline-strengths": _merge(
-        *(_attack(name, value) for name, values in _HEADLINE_STRENGTHS.items() for value in values),
-        *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
+        _list_strengths(_HEADLINE_STRENGTHS),
+        *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.5, 0.9, 1.4)),
     ),
+    "cnn-strengths": apply_scenario({"task": "cnn"}, _list_strengths(_CNN_STRENGTHS)),
     "catalog": apply_scenario(
         SHORT_RUN,
         _merge(

@@ -126,12 +126,13 @@ class Simulation:
             payloads[worker] = encode(updates[worker].copy(), self.settings.upload_bits)
             decode(payloads[worker], self.settings.upload_bits, updates[worker])
 
-        update, workers = self._aggregate(payloads, uploads)
+        update, relative_weights = self._aggregate(payloads, uploads)
         for worker, state in enumerate(self.states):
             if not np.isfinite(state.local).all():
                 state.reset()
                 self._optimizers[worker].moments[:] = 0
-            elif worker in workers:
+            elif worker in relative_weights:
+                state.record_weight(relative_weights[worker])
                 state.absorb_aggregate(update, self.model)
         self._commit(update)
 
@@ -157,8 +158,8 @@ class Simulation:
         state.record_work(rate_sums, step_count / scenario.local_steps)
         return state.encode_update()
 
-    def _aggregate(self, payloads: list[Bytes], uploads: Uploads) -> tuple[Floats, Indices]:
-        """Returns the aggregate as workers decode it, and the sealed workers."""
+    def _aggregate(self, payloads: list[Bytes], uploads: Uploads) -> tuple[Floats, dict[int, float]]:
+        """Returns the aggregate as workers decode it, and each sealed worker's relative weight."""
         settings, bits = self.settings, self.settings.upload_bits
         measurements = [self.projection.measure(payload, bits) for payload in payloads]
         sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
@@ -191,7 +192,8 @@ class Simulation:
                     [payloads[worker] for worker in workers[sites == site]], bits, block_weights, site_sum
                 )
                 total += self._transmit(site_sum, settings.site_sum_bits, 1 + int(site))
-        return self._transmit(total, settings.download_bits, 0), workers
+        relative_weights = dict(zip(workers.tolist(), weighing.relative_weights.tolist(), strict=True))
+        return self._transmit(total, settings.download_bits, 0), relative_weights
 
     def _transmit(self, values: Floats, bits: int, sender: int) -> Floats:
         return decode(encode(values, bits, dither_seed=self.round_number * 64 + sender), bits, values)

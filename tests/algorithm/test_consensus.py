@@ -75,26 +75,31 @@ def test_tensor_with_zero_learning_rate_gets_no_correction():
     assert state.correction[BLOCK_SIZE:].all()
 
 
+def train_quadratics(drift_gain, weights=(0.5, 0.5)):
+    """Two equal shards of unequal curvature: the average of the local optima is 0.5, the true optimum 0.9."""
+    states = [create_state(drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for _ in range(2)]
+    model = ZEROS.copy()
+    for _ in range(600):
+        for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
+            state.begin_round(model, 0.0)
+            for _ in range(20):
+                state.local += 0.1 * (state.correction - curvature * (state.local - optimum))
+            state.record_work(np.full(2, 2, np.float32), 1.0)
+        update = np.array(weights, np.float32) @ [state.local - state.start for state in states]
+        for state, weight in zip(states, weights, strict=True):
+            state.record_weight(weight / 0.5)
+            state.absorb_aggregate(update, model)
+        model += update
+    return model
+
+
+def test_drift_correction_removes_the_bias_of_unequal_weights():
+    np.testing.assert_allclose(train_quadratics(0.3, weights=(0.8, 0.2)), 0.9, atol=1e-3)
+
+
 def test_drift_correction_removes_the_bias_of_long_periods():
-    """Two quadratic losses of unequal curvature: the average of local optima is 0.5, the true optimum 0.9."""
-
-    def train(drift_gain):
-        states = [create_state(drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for _ in range(2)]
-        model = ZEROS.copy()
-        for _ in range(300):
-            for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
-                state.begin_round(model, 0.0)
-                for _ in range(20):
-                    state.local += 0.1 * (state.correction - curvature * (state.local - optimum))
-                state.record_work(np.full(2, 2, np.float32), 1.0)
-            update = np.mean([state.local - state.start for state in states], axis=0)
-            for state in states:
-                state.absorb_aggregate(update, model)
-            model += update
-        return model
-
-    np.testing.assert_allclose(train(0.3), 0.9, atol=1e-3)
-    np.testing.assert_allclose(train(0.0), 0.53, atol=0.01)
+    np.testing.assert_allclose(train_quadratics(0.3), 0.9, atol=1e-3)
+    np.testing.assert_allclose(train_quadratics(0.0), 0.53, atol=0.01)
 
 
 def test_slices_give_the_same_result_as_the_whole_vector():

@@ -3,6 +3,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from pullpush.algorithm.bias_regression import BiasRegression
+from pullpush.algorithm.group_filter import filter_groups
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
 from pullpush.algorithm.weights import (
@@ -133,10 +135,23 @@ def test_bias_of_honest_size_is_limited_if_no_other_worker_shares_its_direction(
     biases = np.r_[np.repeat(fleet.draw(1), 20, axis=0), np.repeat(directions, 40, axis=0)]
     biases[:20] *= 20 / (20 - decoy_count)
     biases[:decoy_count] *= -1
+    progress = 0.3 * fleet.draw(1)  # Otherwise the model's displacement consists of the filter's own penalties.
     for _ in range(30):
         sketches = fleet.draw() + 0.15 * biases
-        trust = fleet.weigh(sketches - sketches.mean(axis=0)).trust
+        trust = fleet.weigh(sketches - sketches.mean(axis=0) + progress).trust
     assert trust[decoy_count:20].mean() < 0.7 and trust[20:].mean() > 0.95
+
+
+def test_residuals_of_most_groups_do_not_raise_the_residual_limit(monkeypatch):
+    """A fifth of the groups have a residual of 1, and the others of 2."""
+
+    def compute_residuals(self, members, trust, group_size):
+        return np.where(np.arange(len(members)) % 5, 2.0, 1.0)
+
+    monkeypatch.setattr(BiasRegression, "compute_residuals", compute_residuals)
+    rows = Fleet(200).draw().astype(np.float32)
+    assert filter_groups(rows, rows[:, :0], 20, limits_residuals=True).mean() < 0.9
+    assert filter_groups(rows, rows[:, :0], 10, limits_residuals=True).mean() > 0.98  # too small for that limit
 
 
 def test_decoy_groups_do_not_raise_the_limit():
@@ -210,7 +225,7 @@ def test_degenerate_rounds_give_finite_weights(scales, is_identical, step_fracti
 
 
 def test_largest_shards_are_capped_and_the_others_keep_their_proportions():
-    fleet, sizes = Fleet(), np.r_[np.full(10, 100.0), np.linspace(1, 1.5, 90)]
+    fleet, sizes = Fleet(), np.r_[np.full(10, 20.0), np.linspace(1, 1.5, 90)]
     weights = fleet.weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
     np.testing.assert_allclose(weights[:10], AlgorithmSettings().max_shard_weight / 100, rtol=1e-5)
     np.testing.assert_allclose(weights[10:] / weights[10], sizes[10:], rtol=1e-5)
@@ -224,3 +239,20 @@ def test_update_sent_at_a_lower_weight_does_not_cancel_the_history():
         sketches[:10] = strength * direction
         applied.append(strength * fleet.weigh(sketches).trust[:10].mean())
     assert abs(np.mean(applied[30:])) < 0.05
+
+
+@pytest.mark.parametrize(("share", "expected_weight"), [(0.1, 0.05), (0.15, 0.15), (0.7, 0.7), (1 - 1e-15, 1)])
+def test_shard_that_the_others_cannot_replace_is_exempt_from_the_cap(share, expected_weight):
+    sizes = np.r_[np.full(99, (1 - share) / 99), share]
+    weights = Fleet().weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
+    np.testing.assert_allclose(weights, np.r_[np.full(99, (1 - expected_weight) / 99), expected_weight], atol=1e-7)
+
+
+def test_relative_weights_are_the_weights_over_the_data_shares():
+    fleet = Fleet()
+    sketches, sizes = fleet.draw(), fleet.generator.lognormal(size=100)
+    sketches[:10] += 0.5 * fleet.draw(1)
+    sketches[10] *= 3
+    weighing = fleet.weigh(sketches, shard_sizes=sizes)
+    np.testing.assert_allclose(weighing.relative_weights, weighing.weights[:, 0] * sizes.sum() / sizes, atol=6e-4)
+    assert weighing.relative_weights.min() < 0.5 and weighing.relative_weights.max() > 1.5

@@ -10,6 +10,9 @@ from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel
 from pullpush.algorithm.settings import AlgorithmSettings
 
+MAX_GAIN_FACTOR = 2.0
+"""Limit of the factor on `drift_gain`; a higher gain oscillates with the outer momentum."""
+
 
 @compile_kernel()
 def _add_difference(local: Floats, start: Floats, total: Floats) -> None:
@@ -48,8 +51,8 @@ class ConsensusState:
     1. `begin_round`, which sets `start` and `local`;
     2. local steps on `local`, each followed by `local += learning_rate * correction`;
     3. `record_work`, then `encode_update` for every slice;
-    4. `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the next
-       `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
+    4. `record_weight`, then `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the
+       next `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
     """
 
     def __init__(self, settings: AlgorithmSettings, block_tensors: Indices) -> None:
@@ -90,6 +93,14 @@ class ConsensusState:
         values = get_value_range(blocks)
         _add_difference(self.local[values], self.start[values], self._residual[values])
         return encode(self._residual[values], self._settings.upload_bits, output=output)
+
+    def record_weight(self, relative_weight: float) -> None:
+        """Scales this round's drift gain by the update's weight over its share of the data.
+
+        The corrections, weighted by the data, then still sum to zero. Otherwise they would amplify the error that
+        capping and filtering cause. See journal/shard-weights.md.
+        """
+        self._block_gains *= min(relative_weight, MAX_GAIN_FACTOR)
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""

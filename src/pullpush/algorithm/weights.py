@@ -17,6 +17,9 @@ TENSOR_CLIP_FACTOR = 2.0
 """Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
+CAP_EXEMPTION_SHARE = 0.075
+"""`max_shard_weight` fades out between this share of all data and twice it. The other shards cannot replace so large a
+shard, so capping it costs as much as its absence. See journal/shard-weights.md."""
 HISTORY_DECAYS = (0.98, 0.8)
 """Per round. The first outlasts the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
@@ -33,12 +36,14 @@ _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(HISTORY_DECAYS)
 
 @dataclass(frozen=True)
 class Weighing:
-    """The rule's decision. Row i of `weights` and `trust` belongs to contribution i."""
+    """The rule's decision. Row i of `weights`, `trust` and `relative_weights` belongs to contribution i."""
 
     weights: Floats
     """[contribution, tensor]: the aggregate is the sum of weight x update. A row of zeros is a filtered worker."""
     trust: Doubles
     """The part of its nominal weight that each contribution kept, from 0 to 1, for reports."""
+    relative_weights: Doubles
+    """Each contribution's weight over its share of the data, to three decimals. It scales the drift gain."""
     spread: float
     """Median distance of an update from the aggregate, estimated from the sketches."""
     history: Floats
@@ -81,13 +86,27 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _cap_sizes(shard_sizes: Doubles, max_ratio: float) -> Doubles:
-    """Returns the sizes under the largest cap that is at most `max_ratio` times their capped mean."""
-    descending = np.sort(shard_sizes)[::-1]
+def _cap_shares(shares: Doubles, max_ratio: float) -> Doubles:
+    """Returns `shares` under the largest cap that is at most `max_ratio` times their capped mean, with a sum of 1.
+
+    A share above CAP_EXEMPTION_SHARE keeps twice its excess, up to its whole value.
+    """
+
+    def sum_suffixes(values: Doubles) -> Doubles:
+        return np.cumsum(values[::-1])[::-1]
+
+    def get_floors(values: Doubles) -> Doubles:
+        return np.clip(2 * (values - CAP_EXEMPTION_SHARE), 0, values)
+
+    descending = np.sort(shares)[::-1]
+    remainders = sum_suffixes(descending)
     # With the k largest capped, cap = max_ratio * (k * cap + sum of the others) / n.
-    counts = np.arange(np.ceil(len(descending) / max_ratio), dtype=np.int64)
-    remainders = np.cumsum(descending[::-1])[::-1][counts]
-    capped: Doubles = np.minimum(shard_sizes, (remainders / (len(descending) / max_ratio - counts)).min())
+    counts = np.arange(np.ceil(len(shares) / max_ratio), dtype=np.int64)
+    cap = (remainders[counts] / (len(shares) / max_ratio - counts)).min()
+    # With the k largest at their floors, the others are scaled to fill what those leave.
+    surpluses = np.cumsum(np.r_[0, (descending - get_floors(descending))[:-1]])
+    scale = ((remainders + surpluses) / sum_suffixes(np.minimum(descending, cap))).min()
+    capped: Doubles = np.maximum(scale * np.minimum(shares, cap), get_floors(shares))
     return capped
 
 
@@ -150,13 +169,14 @@ def compute_weights(
     trust, factors, tensor_factors = np.ones(len(workers)), np.ones(len(workers)), np.ones_like(squared_norms)
     history, sketches = history.copy(), sketches.astype(np.float64)  # both are edited in place
     displacements = history[:_DISPLACEMENT_ROW_COUNT, :-1].reshape(-1, SKETCH_SIZE)
+    shares = data_shares = shard_sizes / shard_sizes.sum()
     if settings.rule == "spectral":
         byzantine_count = settings.get_byzantine_count(len(history) - _DISPLACEMENT_ROW_COUNT)
         minority_count = (len(workers) - 1) // 2
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
-            shard_sizes = _cap_sizes(shard_sizes, settings.max_shard_weight)
+            shares = _cap_shares(data_shares, settings.max_shard_weight)
             # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
             history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
@@ -165,7 +185,7 @@ def compute_weights(
         lowest = np.argsort(trust * factors, kind="stable")[: np.clip(max_filtered_count, 0, minority_count)]
         trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
 
-    shares = trust * shard_sizes / (trust @ shard_sizes)
+    shares = trust * shares / (trust @ shares)
     aggregate = shares @ sketches
     displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * displacements + aggregate
     history[:_DISPLACEMENT_ROW_COUNT, :-1] = displacements.reshape(_DISPLACEMENT_ROW_COUNT, -1)
@@ -174,4 +194,5 @@ def compute_weights(
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
     floors = 1e-37 * (trust > 0)
     weights = np.maximum((shares * factors)[:, None] * tensor_factors, floors[:, None])
-    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, floors), spread, history)
+    relative_weights = np.round(shares * factors / data_shares, 3)
+    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, floors), relative_weights, spread, history)

@@ -140,8 +140,11 @@ class Attempt:
                 round(member.header.train_seconds, 4),
                 float(f"{trust:.3g}"),
                 member.header.nonce,
+                relative_weight,
             )
-            for (worker, member), trust in zip(self.sealed.items(), self.weighing.trust, strict=True)
+            for (worker, member), trust, relative_weight in zip(
+                self.sealed.items(), self.weighing.trust, self.weighing.relative_weights.tolist(), strict=True
+            )
         )
         return Record(
             commit=commit,

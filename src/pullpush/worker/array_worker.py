@@ -162,6 +162,7 @@ class ArrayWorker:
             return Outcome(False, refusal)
         announcement = self._thread.run(self._connection.wait_for_head(number))
         is_included = self._nonce is not None and announcement.sealed_nonce == self._nonce
+        self._consensus.record_weight(announcement.relative_weight)
         self._catch_up(announcement.head, is_included)
         connection = self._connection
         self.milestones |= {"sealed": connection.sealed_at, "committed": connection.opened_at}
