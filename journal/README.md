@@ -14,6 +14,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [adam](adam.md) | One second moment per tensor |
 | | [compression](compression.md) | 4 bits up and 8 bits down |
 | Robustness | [filter](filter.md), [clipping](clipping.md), [sketch](sketch.md) | The aggregation rule and its inputs |
+| | [shard-weights](shard-weights.md) | Exempting very large shards from the cap; the weighted drift gain |
 | | [independent-attack](independent-attack.md) | Attacks built against that rule |
 | | [cnn-under-attack](cnn-under-attack.md) | Why the CNN loses more, and what reduces it |
 | Servers | [architecture](architecture.md) | Where the average is computed, and what is stored |

@@ -11,6 +11,7 @@ shards (90th percentile: 1.8) and 2.5 at Dirichlet 0.01, so it clipped more than
 The limit is now 1.25 times the (f + 1)-th largest norm. Attackers can raise that norm only to the largest honest one.
 With equal shards it comes to about 1.5 times the median again. With clipping alone on the long-tail task, honest
 workers kept 99.9% of their weight. A second limit of 4 times the median remains for more than f attackers.
+Tighter limits gained nothing against flipped updates (cnn-under-attack.md).
 
 ## Small tensors
 

@@ -1,7 +1,7 @@
 # The CNN under attack
 
 Single-process simulations of `cnn` at 256 workers and 300 rounds, on seed 0 unless stated, one run each. A run's noise is
-about 0.5 points. Nothing here is adopted yet.
+about 0.5 points.
 
 ## Problem
 
@@ -13,7 +13,7 @@ against 93% on `mixture`. That suggests looser limits, and the attack does keep 
 
 ## Each change by itself
 
-The residual limit is now the median group's residual, plus 25% or two standard deviations. A split attack puts attackers
+The residual limit was the median group's residual, plus 25% or two standard deviations. A split attack puts attackers
 into most groups, and so raises that median. The alternative takes a multiple of the 16% quantile.
 
 | Change | No attack | Honest trust | `scaled-split-shift` 0.14; 0.22 | Points lost |
@@ -50,8 +50,49 @@ The gains of the quantile limit and of weight decay did not add up. The tighter 
 On `mixture`, the quantile limit takes the split shift from 2.3 points to 1.6 (87.59 at 0.12 and 87.23 at 0.16). On `long-tail`
 without an attack it gives 90.56 against 90.25, although honest trust falls to 0.86.
 
-## Next
+## The tighter clip was noise
 
-Most of these are one seed and one or two strengths, and the most harmful strength moves with every change. The candidate is the
-quantile limit, `CLIP_FACTOR` 0.9 and weight decay 8e-4, with a drift gain between 0.2 and 0.3. It needs more seeds, a new search
-of the strengths, and the clip's cost on `long-tail` and in small fleets (clipping.md).
+Seven more configurations, all with the quantile limit at 1.3. "2f" takes the clip's reference from the (2f + 1)-th largest
+norm. "Weighted" scales the drift gain by a worker's weight, up to 1 (shard-weights.md).
+
+| Clip | Weight decay | Also | No attack | `flip-update` 2.0 | `scaled-split-shift` 0.15; 0.21; 0.27 | `steady-shift` 0.55 |
+|---|--:|---|--:|--:|---|--:|
+| 0.9 | 1.2e-3 | | 82.21 | 79.50 | 80.97; 79.31; not run | 80.95 |
+| 0.9 | 2e-3 | weighted | 82.32 | 79.38 | not run; 79.56; 79.77 | |
+| 1.0 | 2.5e-3 | inner rate 0.004 | 82.29 | 79.44 | not run; 79.73; 80.33 | |
+| 1.0, 2f | 1.2e-3 | weighted | 82.24 | 79.74 | not run; 79.33; 80.81 | |
+| 1.0, 2f | 1.2e-3 | drift gain 0.22 | 81.94 | 80.69 | 80.69; 79.67; not run | 80.41 |
+| 1.0, 3f | 1.2e-3 | inner rate 0.012 | 81.37 | 80.15 | 80.20; 79.34; not run | 80.10 |
+| 1.15, 2f | 1.2e-3 | BatchNorm frozen at 0.3 | 82.58 | 80.36 | 81.14; 79.97; not run | 80.75 |
+
+The 81.11 did not repeat: four similar settings gave 79.4 to 79.7, the same as a clip of 1.25. A clip of 1.0 at 2f also cost
+`mixture` half a point on both seeds (88.26 and 88.18, against 88.78 and 88.72). The clip stays as it was.
+
+## The quantile limit in other fleets
+
+In a small fleet a group is a few workers, and honest groups differ by more than the factor. Means of seeds 0 to 3, no attack:
+
+| | Median limit | 1.4 times the quantile |
+|---|--:|--:|
+| `long-tail`, 16 workers: accuracy; honest trust | 84.9; 0.93 | 82.3; 0.75 |
+| `long-tail`, 64 workers | 84.6; 0.92 | 81.2; 0.75 |
+| `mixture`, 64 workers | 88.1; 0.98 | 88.2; 0.98 |
+
+These runs also exposed the cap's failure (shard-weights.md). With that fixed, a factor of `1 + 2 / sqrt(f)` still cost 2.6 on
+one seed of four at 64 workers. So the limit applies only from f = 16, and only where it is below the median limit. At 1.35, by itself:
+
+| 256 workers unless stated | Without | With |
+|---|---|---|
+| `mixture`, `scaled-split-shift` 0.13, seeds 0 and 1 | 86.97, 87.16 | 87.47, 87.22 |
+| The same at 0.16 | 86.44, 87.26 | 87.37, 87.95 |
+| `long-tail`, no attack, four seeds: accuracy; honest trust | 90.58; 0.94 | 90.50; 0.82 |
+| `mixture`, 1,000 workers x 50 rounds, no attack, two seeds | 81.63; 0.92 | 81.67; 0.84 |
+
+## The choice
+
+The quantile limit at 1.35, and a weight decay of 1e-3 for the `cnn` task. Every configuration that kept the drift gain ended near
+79.5 under its worst attack, so the CNN still misses P5. A lower gain trades that against P6, which `mixture` only just meets.
+
+An explanation that fits, not a proof: 25 honest workers' own sampling noise has a mean of a fifth of one worker's, and 25 attackers
+can hide a shift of that size in a direction of their choice. Telling them apart needs a metric that weighs directions by how
+little honest updates vary in them, such as Kronecker factors of each layer, applied before the sketch.

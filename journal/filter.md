@@ -144,7 +144,7 @@ The cap of 2 still let the largest shards cost 7.3 points on held-out seeds, the
 | **1.25** | 90.39, 91.01 | 88.78, 88.91 |
 
 Their absence alone gave 90.12 on seed 0. The default is now 1.25: it gives up a quarter of a point to gain 3.6. Against that
-cap the most harmful strength is 0.9, which costs 3.3 on seed 0.
+cap the most harmful strength is 0.9, which costs 3.3 on seed 0. In small fleets this cap later proved harmful: see shard-weights.md.
 
 ## Step 6: limit what the others do not explain
 
