@@ -20,7 +20,7 @@ import typer
 
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
-from tests.faults.cluster import SITES, FaultCluster, StallError, set_benchmark_environment
+from tests.faults.cluster import SITES, UNEQUAL_SHARD_SIZES, FaultCluster, StallError, set_benchmark_environment
 from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from tests.faults.history import Answered, Crashed, Fault
 from tests.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
@@ -110,6 +110,7 @@ def main(
     parameter_count: int = typer.Option(1_200_000, help="The default gives each site a slice of three segments."),
     replica_count: int = typer.Option(3, help="Also the number of etcd members."),
     aggregator_count: int = 4,
+    unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the relative weights differ."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
@@ -117,7 +118,8 @@ def main(
         plan = plan_faults(seed, kind, overlap_probability)
         directory = output_directory.absolute() / f"seed-{seed}"
         server_counts = {"replica_count": replica_count, "aggregator_count": aggregator_count}
-        return run_seed(directory, seed, plan, parameter_count=parameter_count, **server_counts)
+        sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()
+        return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **server_counts)
     set_benchmark_environment()
     output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(job_count) as pool:

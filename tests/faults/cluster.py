@@ -29,6 +29,8 @@ from tests.faults.instruments import drop_unsynced_writes
 
 SITES = ("a", "b", "c", "d")
 READER_SITES = ("a", "c", "d")
+UNEQUAL_SHARD_SIZES = (2, 1, 12, 1, 12, 2, 12, 1, 40, 12, 1, 2)
+"""Four shards are capped, and one is exempt. The smallest get more than twice their share of the data."""
 TIMEOUT_SECONDS = 90.0
 _MASKED_ERROR = re.compile(r"(Traceback \(most recent call last\)|downloads the whole state again).{0,2000}", re.DOTALL)
 """An unhandled exception, or a wrong download, from which a process recovered."""
@@ -71,6 +73,7 @@ class FaultCluster:
         *,
         network=None,
         workers_per_site=3,
+        shard_sizes=(),
         aggregator_count=4,
         replica_count=3,
         parameter_count=0,
@@ -83,11 +86,15 @@ class FaultCluster:
     ):
         self._ports, self.network = PortReservations(), network
         hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
+        sizes = {site: shard_sizes[index * workers_per_site :][:workers_per_site] for index, site in enumerate(SITES)}
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
             algorithm=AlgorithmSettings(rule=rule),
             servers=_plan_servers(hosts, self._ports, use_etcd, aggregator_count, replica_count),
-            workers=tuple(WorkerGroup(host=hosts[site], site=site, count=workers_per_site) for site in SITES),
+            workers=tuple(
+                WorkerGroup(host=hosts[site], site=site, count=workers_per_site, shard_sizes=sizes[site] or None)
+                for site in SITES
+            ),
         )
         self.config = config = Config(document, directory / "cluster.toml")
         config.resolve_path("logs").mkdir(parents=True)

@@ -11,7 +11,7 @@ import msgspec
 
 from pullpush import Client
 from pullpush.config import Config
-from pullpush.server import attempt
+from pullpush.server import attempt, coordinator
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.chain import Chain
 from pullpush.server.etcd_log import EtcdLog
@@ -91,6 +91,16 @@ def keep_refused_work(name):
     """A worker advances its offset and its drift correction whether or not the round included it."""
     catch_up = ArrayWorker._catch_up
     ArrayWorker._catch_up = lambda self, head, is_included=False: catch_up(self, head, True)
+
+
+def forget_relative_weights(name):
+    """A new leader does not restore the relative weights of the head."""
+    recover_run = coordinator.recover_run
+
+    async def recover_without_weights(*arguments):
+        return dataclasses.replace(await recover_run(*arguments), relative_weights={})
+
+    coordinator.recover_run = recover_without_weights
 
 
 def lower_quorum(name):

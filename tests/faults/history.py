@@ -56,6 +56,9 @@ class Answered(Event):
     reason: str | None = None
     has_advanced_correction: bool = False
     """Whether the drift correction changed, other than by a reset."""
+    correction_step: float | None = None
+    """The drift correction's increment at the peak of the worker's mark, over the update there and the fraction of H
+    steps taken. None unless the update was included and its round was still the head."""
 
 
 class Finished(Event):

@@ -23,7 +23,12 @@ from tests.faults.history import (
 )
 
 CONFIG = SimpleNamespace(
-    replica_majority=2, quorum=2, min_local_steps=2, run=SimpleNamespace(local_steps=10), algorithm=AlgorithmSettings()
+    replica_majority=2,
+    quorum=2,
+    min_local_steps=2,
+    run=SimpleNamespace(local_steps=10),
+    algorithm=AlgorithmSettings(drift_gain=0.3),
+    shard_sizes=[1, 1, 1],
 )
 
 
@@ -70,6 +75,7 @@ class History:
             model_hash=f"hash{number}",
             replayed_hash=f"hash{number}",
             trusts=dict.fromkeys(workers, 1.0),
+            relative_weights=dict.fromkeys(workers, 1.0),
             contributors=workers,
             marks={worker: [10 * number + worker] for worker in workers},
             average=create_average(number) if number else None,
@@ -137,12 +143,14 @@ BAD_HISTORIES = {
         "(0.75, 1) times": lambda h: h.change_stored(2, average=create_average(2, shared_range=(0.75, 1))),
         "weights in (0.5, 0.6)": lambda h: h.change_stored(2, average=create_average(2, weight_range=(0.5, 0.6))),
         "but records 0.2000": lambda h: h.change_stored(2, trusts={0: 1, 1: 0.25}),
+        "but records 0.4000": lambda h: h.change_stored(2, relative_weights={0: 1, 1: 0.8}),
         "has 21 in a buffer": lambda h: h.change_stored(2, average=create_average(2, median_worker=1)),
     },
     "check_refused_work": {
         "kept an offset": lambda h: setattr(h.sent[2, 2], "start_hash", "other"),
         "advanced its drift": lambda h: setattr(h.answered[2, 2], "has_advanced_correction", True),
     },
+    "check_drift_gain": {"gain by 2.000": lambda h: setattr(h.answered[2, 1], "correction_step", -0.3)},
     "check_revocation": {"after its revocation": lambda h: h.add(Revoked(worker=1, time=24))},
     "check_pause": {
         "round 2 was committed during": lambda h: h.add(create_outage(11, 21)),
@@ -168,6 +176,7 @@ def test_bad_history_is_reported(check, message):
 def test_correct_history_passes():
     history = History()
     history.change_stored(2, traces=[(1, 0)])
+    history.answered[2, 1].correction_step = -0.15
     history.disks[2].rounds.clear()
     history.add(Revoked(worker=1, time=26), Finished(round=3, time=31))
     history.add(create_outage(16, 24), StatusRead(time=23, state="paused", reason="waiting for replica-0"))

@@ -6,7 +6,7 @@ import time
 from tests.faults import defects
 from tests.faults.catalog import KINDS
 from tests.faults.checker import find_violations
-from tests.faults.cluster import FaultCluster
+from tests.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
 from tests.faults.history import Answered, Fault
 
 
@@ -69,6 +69,14 @@ def test_advanced_correction_violates_refused_work(tmp_path):
         for _ in range(3):
             cluster.wait_for_event(Answered, lambda event: event.reason == "wrong-parent", "a stale parent is refused")
         assert "worker 0 advanced its drift correction" in collect_messages(cluster)["check_refused_work"]
+
+
+def test_forgotten_relative_weights_violate_drift_gain(tmp_path):
+    with FaultCluster(tmp_path, shard_sizes=UNEQUAL_SHARD_SIZES, defects=[defects.forget_relative_weights]) as cluster:
+        cluster.start_all()
+        cluster.kill(cluster.stop_at_point("coordinator", "replicated"))
+        cluster.wait_for_rounds(3)
+        assert "scaled its drift gain by" in collect_messages(cluster)["check_drift_gain"]
 
 
 def test_lowered_quorum_violates_quorum_and_pause(tmp_path):

@@ -11,8 +11,9 @@ from pullpush.protocol.messages import ContributionHeader
 from pullpush.protocol.model_state import Slicing
 from tests.faults.catalog import HOSTILE_PREFIX, KINDS
 from tests.faults.checker import find_violations
-from tests.faults.cluster import FaultCluster
+from tests.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
 from tests.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
+from tests.faults.history import Answered
 from tests.faults.hostile import open_request, read_reply
 from tests.faults.injector import inject_fault, inject_overlapping_faults
 
@@ -67,6 +68,24 @@ def test_promises_hold_in_other_configurations(tmp_path, configuration):
         for name in ("kill aggregator at sealed", "power loss all at replicated", "old disk replica"):
             inject_fault(cluster, generator, name)
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_relative_weights_reach_the_workers_across_takeovers(tmp_path):
+    generator = random.Random(0)
+    with FaultCluster(tmp_path, shard_sizes=UNEQUAL_SHARD_SIZES) as cluster:
+        cluster.start_all()
+        for name in (
+            "kill coordinator at logged",
+            "kill coordinator at replicated",
+            "pause worker at uploading",
+            "scaled updates",
+        ):
+            inject_fault(cluster, generator, name)
+        evidence = cluster.collect_evidence()
+    assert find_violations(evidence) == {}
+    answers = [each for each in evidence.events[Answered] if each.correction_step is not None]
+    applied = {evidence.stored[each.round].relative_weights[each.worker] for each in answers}
+    assert min(applied) == 0 and max(applied) > 2 and any(0 < each < 0.9 for each in applied)
 
 
 def test_revocation_and_final_round_survive_faults(tmp_path):

@@ -85,12 +85,17 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
 
 def _finish_round(worker, step_count, identity):
     correction = worker.correction[: marks.PHASE_COUNT * worker.config.worker_count * marks.BLOCK_SIZE]
-    previous = correction.copy()
+    previous, update = correction.copy(), worker.parameters[: len(correction)] - worker.start[: len(correction)]
     outcome = worker.finish_round(step_count, 1.0)
     has_advanced = bool(correction.any() and (correction != previous).any())
-    return Answered(
+    answer = Answered(
         **identity, is_included=outcome.is_included, reason=outcome.reason, has_advanced_correction=has_advanced
     )
+    if outcome.is_included and worker.verified_commit.round == answer.round:
+        config, peak_index = worker.config, np.abs(update).argmax()
+        increment = correction[peak_index] - config.algorithm.drift_decay * previous[peak_index]
+        answer.correction_step = float(increment / update[peak_index]) * config.run.local_steps / step_count
+    return answer
 
 
 def _take_steps(worker, generator, train_seconds):
