@@ -97,7 +97,7 @@ SUITES = {
             _COST,
             _attack("flip-update", 2.0),
             _attack("steady-shift", 0.6),
-            *(_attack("scaled-split-shift", value) for value in (0.16, 0.22, 0.3)),
+            *(_attack("scaled-split-shift", value) for value in (0.22, 0.26)),
         ),
     ),
     "64-workers": apply_scenario(

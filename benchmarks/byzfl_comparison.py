@@ -49,7 +49,7 @@ def _weigh_updates(simulation: Simulation, uploads: Uploads, updates: Floats) ->
         workers=workers,
         sketches=sketches,
         squared_norms=squared_norms,
-        shard_sizes=simulation.shard_sizes[workers],
+        shard_weights=simulation.shard_weights[workers],
         step_fractions=uploads.step_fractions[workers],
         history=simulation.history,
         max_filtered_count=2 * simulation.settings.get_byzantine_count(len(updates)),
@@ -136,7 +136,12 @@ def measure_speed() -> None:
             for index, shift in enumerate(shifts):
                 sketches[index : worker_count // 10 : group_count] = shift
             squared_norms = np.outer((sketches**2).sum(axis=1), np.full(161, 1 / 161))
-            arrays = {"sketches": sketches, "squared_norms": squared_norms, "shard_sizes": ones, "step_fractions": ones}
+            arrays = {
+                "sketches": sketches,
+                "squared_norms": squared_norms,
+                "shard_weights": ones,
+                "step_fractions": ones,
+            }
             limits = {"workers": np.arange(worker_count), "max_filtered_count": worker_count // 5}
             started = time.process_time()
             history = compute_weights(AlgorithmSettings(), history=history, **arrays, **limits).history

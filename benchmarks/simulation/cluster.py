@@ -14,6 +14,7 @@ from pullpush.algorithm.coordinate_wise import aggregate_buffer, compute_trimmed
 from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.outer import apply_outer_step, get_outer_coefficients
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
 from pullpush.algorithm.sketch import Projection
 from pullpush.algorithm.weights import compute_weights, create_history
 from pullpush.demo.stragglers import get_slowdowns
@@ -57,7 +58,11 @@ class Simulation:
         self.history = create_history(scenario.worker_count)
         self.trust = np.ones(scenario.worker_count)
         """Of each worker in the last round; NaN if it was not sealed."""
-        self.states = [ConsensusState(settings, network.block_tensors) for _ in problem.shards]
+        counts = problem.count_classes()
+        shard_sizes = counts.sum(axis=1).astype(np.float64)
+        self.shard_weights = compute_shard_weights(settings, shard_sizes)
+        gain_factors = compute_gain_factors(settings, shard_sizes)
+        self.states = [ConsensusState(settings, network.block_tensors, factor) for factor in gain_factors]
         self._optimizers = [
             Optimizer(scenario.optimizer, problem.weight_decay, len(self.model), settings.second_moment)
             for _ in self.states
@@ -65,8 +70,6 @@ class Simulation:
         self._generators = [np.random.default_rng([scenario.seed, 4, worker]) for worker in range(len(self.states))]
         self.projection = Projection(scenario.seed, network.block_tensors)
 
-        counts = problem.count_classes()
-        self.shard_sizes = counts.sum(axis=1).astype(np.float64)
         self._shards = list(problem.shards)
         for worker in self.attack.attackers:
             self._shards[worker] = self.attack.corrupt_shard(self, worker)
@@ -126,13 +129,12 @@ class Simulation:
             payloads[worker] = encode(updates[worker].copy(), self.settings.upload_bits)
             decode(payloads[worker], self.settings.upload_bits, updates[worker])
 
-        update, relative_weights = self._aggregate(payloads, uploads)
+        update, workers = self._aggregate(payloads, uploads)
         for worker, state in enumerate(self.states):
             if not np.isfinite(state.local).all():
                 state.reset()
                 self._optimizers[worker].moments[:] = 0
-            elif worker in relative_weights:
-                state.record_weight(relative_weights[worker])
+            elif worker in workers:
                 state.absorb_aggregate(update, self.model)
         self._commit(update)
 
@@ -158,8 +160,8 @@ class Simulation:
         state.record_work(rate_sums, step_count / scenario.local_steps)
         return state.encode_update()
 
-    def _aggregate(self, payloads: list[Bytes], uploads: Uploads) -> tuple[Floats, dict[int, float]]:
-        """Returns the aggregate as workers decode it, and each sealed worker's relative weight."""
+    def _aggregate(self, payloads: list[Bytes], uploads: Uploads) -> tuple[Floats, Indices]:
+        """Returns the aggregate as workers decode it, and the sealed workers."""
         settings, bits = self.settings, self.settings.upload_bits
         measurements = [self.projection.measure(payload, bits) for payload in payloads]
         sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
@@ -172,7 +174,7 @@ class Simulation:
             workers=workers,
             sketches=sketches[workers],
             squared_norms=squared_norms[workers],
-            shard_sizes=self.shard_sizes[workers],
+            shard_weights=self.shard_weights[workers],
             step_fractions=uploads.step_fractions[workers],
             history=self.history,
             max_filtered_count=2 * settings.get_byzantine_count(len(payloads)),
@@ -192,8 +194,7 @@ class Simulation:
                     [payloads[worker] for worker in workers[sites == site]], bits, block_weights, site_sum
                 )
                 total += self._transmit(site_sum, settings.site_sum_bits, 1 + int(site))
-        relative_weights = dict(zip(workers.tolist(), weighing.relative_weights.tolist(), strict=True))
-        return self._transmit(total, settings.download_bits, 0), relative_weights
+        return self._transmit(total, settings.download_bits, 0), workers
 
     def _transmit(self, values: Floats, bits: int, sender: int) -> Floats:
         return decode(encode(values, bits, dither_seed=self.round_number * 64 + sender), bits, values)

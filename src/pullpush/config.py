@@ -63,7 +63,7 @@ class WorkerGroup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True,
     host: str
     site: Name
     count: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 1
-    shard_sizes: tuple[Annotated[float, Meta(gt=0, le=1e15)], ...] | None = None
+    shard_sizes: tuple[Annotated[float, Meta(ge=1e-15, le=1e15)], ...] | None = None
 
 
 class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -10,8 +10,8 @@ SIZE = 2 * BLOCK_SIZE
 ZEROS = np.zeros(SIZE, np.float32)
 
 
-def create_state(**settings):
-    return ConsensusState(AlgorithmSettings(**settings), np.array([0, 1]))
+def create_state(gain_factor=1.0, **settings):
+    return ConsensusState(AlgorithmSettings(**settings), np.array([0, 1]), gain_factor)
 
 
 def draw_vector(seed):
@@ -77,7 +77,7 @@ def test_tensor_with_zero_learning_rate_gets_no_correction():
 
 def train_quadratics(drift_gain, weights=(0.5, 0.5)):
     """Two equal shards of unequal curvature: the average of the local optima is 0.5, the true optimum 0.9."""
-    states = [create_state(drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for _ in range(2)]
+    states = [create_state(weight / 0.5, drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for weight in weights]
     model = ZEROS.copy()
     for _ in range(600):
         for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
@@ -86,8 +86,7 @@ def train_quadratics(drift_gain, weights=(0.5, 0.5)):
                 state.local += 0.1 * (state.correction - curvature * (state.local - optimum))
             state.record_work(np.full(2, 2, np.float32), 1.0)
         update = np.array(weights, np.float32) @ [state.local - state.start for state in states]
-        for state, weight in zip(states, weights, strict=True):
-            state.record_weight(weight / 0.5)
+        for state in states:
             state.absorb_aggregate(update, model)
         model += update
     return model

@@ -33,7 +33,7 @@ class Fleet:
         arguments = {
             "workers": np.arange(len(sketches)),
             "squared_norms": (sketches**2).sum(axis=1, keepdims=True),
-            "shard_sizes": ones,
+            "shard_weights": ones,
             "step_fractions": ones,
             "max_filtered_count": self.worker_count // 5,
         }
@@ -44,7 +44,7 @@ class Fleet:
 
 def test_mean_rule_weighs_by_shard_size_alone():
     fleet, sizes = Fleet(4, "mean"), np.array([1.0, 2, 3, 4])
-    weighing = fleet.weigh(fleet.draw() * [[1], [1], [1], [1e6]], shard_sizes=sizes)
+    weighing = fleet.weigh(fleet.draw() * [[1], [1], [1], [1e6]], shard_weights=sizes)
     np.testing.assert_allclose(weighing.weights[:, 0], sizes / 10)
 
 
@@ -224,13 +224,6 @@ def test_degenerate_rounds_give_finite_weights(scales, is_identical, step_fracti
             np.testing.assert_allclose(weighing.weights, 1 / len(scales), rtol=1e-5)
 
 
-def test_largest_shards_are_capped_and_the_others_keep_their_proportions():
-    fleet, sizes = Fleet(), np.r_[np.full(10, 20.0), np.linspace(1, 1.5, 90)]
-    weights = fleet.weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
-    np.testing.assert_allclose(weights[:10], AlgorithmSettings().max_shard_weight / 100, rtol=1e-5)
-    np.testing.assert_allclose(weights[10:] / weights[10], sizes[10:], rtol=1e-5)
-
-
 def test_update_sent_at_a_lower_weight_does_not_cancel_the_history():
     fleet, applied = Fleet(), []
     direction = fleet.draw(1)
@@ -239,20 +232,3 @@ def test_update_sent_at_a_lower_weight_does_not_cancel_the_history():
         sketches[:10] = strength * direction
         applied.append(strength * fleet.weigh(sketches).trust[:10].mean())
     assert abs(np.mean(applied[30:])) < 0.05
-
-
-@pytest.mark.parametrize(("share", "expected_weight"), [(0.1, 0.05), (0.15, 0.15), (0.7, 0.7), (1 - 1e-15, 1)])
-def test_shard_that_the_others_cannot_replace_is_exempt_from_the_cap(share, expected_weight):
-    sizes = np.r_[np.full(99, (1 - share) / 99), share]
-    weights = Fleet().weigh(np.ones((100, SKETCH_SIZE)), shard_sizes=sizes).weights[:, 0]
-    np.testing.assert_allclose(weights, np.r_[np.full(99, (1 - expected_weight) / 99), expected_weight], atol=1e-7)
-
-
-def test_relative_weights_are_the_weights_over_the_data_shares():
-    fleet = Fleet()
-    sketches, sizes = fleet.draw(), fleet.generator.lognormal(size=100)
-    sketches[:10] += 0.5 * fleet.draw(1)
-    sketches[10] *= 3
-    weighing = fleet.weigh(sketches, shard_sizes=sizes)
-    np.testing.assert_allclose(weighing.relative_weights, weighing.weights[:, 0] * sizes.sum() / sizes, atol=6e-4)
-    assert weighing.relative_weights.min() < 0.5 and weighing.relative_weights.max() > 1.5

@@ -10,9 +10,6 @@ from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel
 from pullpush.algorithm.settings import AlgorithmSettings
 
-MAX_GAIN_FACTOR = 2.0
-"""Limit of the factor on `drift_gain`; a higher gain oscillates with the outer momentum."""
-
 
 @compile_kernel()
 def _add_difference(local: Floats, start: Floats, total: Floats) -> None:
@@ -51,12 +48,12 @@ class ConsensusState:
     1. `begin_round`, which sets `start` and `local`;
     2. local steps on `local`, each followed by `local += learning_rate * correction`;
     3. `record_work`, then `encode_update` for every slice;
-    4. `record_weight`, then `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the
-       next `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
+    4. `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the next
+       `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
     """
 
-    def __init__(self, settings: AlgorithmSettings, block_tensors: Indices) -> None:
-        self._settings = settings
+    def __init__(self, settings: AlgorithmSettings, block_tensors: Indices, gain_factor: float = 1.0) -> None:
+        self._settings, self._drift_gain = settings, settings.drift_gain * gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
         self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
@@ -83,9 +80,7 @@ class ConsensusState:
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
         """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
         gains = np.zeros_like(learning_rate_sums)
-        np.divide(
-            self._settings.drift_gain * step_fraction, learning_rate_sums, gains, where=learning_rate_sums > 1e-20
-        )
+        np.divide(self._drift_gain * step_fraction, learning_rate_sums, gains, where=learning_rate_sums > 1e-20)
         self._block_gains = gains[self._block_tensors]
 
     def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:
@@ -93,14 +88,6 @@ class ConsensusState:
         values = get_value_range(blocks)
         _add_difference(self.local[values], self.start[values], self._residual[values])
         return encode(self._residual[values], self._settings.upload_bits, output=output)
-
-    def record_weight(self, relative_weight: float) -> None:
-        """Scales this round's drift gain by the update's weight over its share of the data.
-
-        The corrections, weighted by the data, then still sum to zero. Otherwise they would amplify the error that
-        capping and filtering cause. See journal/shard-weights.md.
-        """
-        self._block_gains *= min(relative_weight, MAX_GAIN_FACTOR)
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""

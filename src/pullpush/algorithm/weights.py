@@ -17,9 +17,6 @@ TENSOR_CLIP_FACTOR = 2.0
 """Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
-CAP_EXEMPTION_SHARE = 0.075
-"""`max_shard_weight` fades out between this share of all data and twice it. The other shards cannot replace so large a
-shard, so capping it costs as much as its absence. See journal/shard-weights.md."""
 HISTORY_DECAYS = (0.98, 0.8)
 """Per round. The first outlasts the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.995, 0.98, 0.93)
@@ -36,14 +33,12 @@ _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(HISTORY_DECAYS)
 
 @dataclass(frozen=True)
 class Weighing:
-    """The rule's decision. Row i of `weights`, `trust` and `relative_weights` belongs to contribution i."""
+    """The rule's decision. Row i of `weights` and `trust` belongs to contribution i."""
 
     weights: Floats
     """[contribution, tensor]: the aggregate is the sum of weight x update. A row of zeros is a filtered worker."""
     trust: Doubles
     """The part of its nominal weight that each contribution kept, from 0 to 1, for reports."""
-    relative_weights: Doubles
-    """Each contribution's weight over its share of the data, to three decimals. It scales the drift gain."""
     spread: float
     """Median distance of an update from the aggregate, estimated from the sketches."""
     history: Floats
@@ -84,30 +79,6 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
     factors = np.minimum(factors, _get_clip_factors(norms, limit))
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
-
-
-def _cap_shares(shares: Doubles, max_ratio: float) -> Doubles:
-    """Returns `shares` under the largest cap that is at most `max_ratio` times their capped mean, with a sum of 1.
-
-    A share above CAP_EXEMPTION_SHARE keeps twice its excess, up to its whole value.
-    """
-
-    def sum_suffixes(values: Doubles) -> Doubles:
-        return np.cumsum(values[::-1])[::-1]
-
-    def get_floors(values: Doubles) -> Doubles:
-        return np.clip(2 * (values - CAP_EXEMPTION_SHARE), 0, values)
-
-    descending = np.sort(shares)[::-1]
-    remainders = sum_suffixes(descending)
-    # With the k largest capped, cap = max_ratio * (k * cap + sum of the others) / n.
-    counts = np.arange(np.ceil(len(shares) / max_ratio), dtype=np.int64)
-    cap = (remainders[counts] / (len(shares) / max_ratio - counts)).min()
-    # With the k largest at their floors, the others are scaled to fill what those leave.
-    surpluses = np.cumsum(np.r_[0, (descending - get_floors(descending))[:-1]])
-    scale = ((remainders + surpluses) / sum_suffixes(np.minimum(descending, cap))).min()
-    capped: Doubles = np.maximum(scale * np.minimum(shares, cap), get_floors(shares))
-    return capped
 
 
 def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> Floats:
@@ -155,28 +126,26 @@ def compute_weights(
     workers: Indices,
     sketches: Doubles,
     squared_norms: Doubles,
-    shard_sizes: Doubles,
+    shard_weights: Doubles,
     step_fractions: Doubles,
     history: Floats,
     max_filtered_count: int,
 ) -> Weighing:
     """Weighs the contributions of `workers` (ascending indices into the fleet). A pure function of its arguments.
 
-    `sketches` is [contribution, SKETCH_SIZE] and `squared_norms` is [contribution, tensor]. `shard_sizes` are the
-    operator's relative sizes. `step_fractions`, steps taken over H, come from the workers and may be lies.
+    `sketches` is [contribution, SKETCH_SIZE] and `squared_norms` is [contribution, tensor]. `shard_weights` are their
+    nominal weights. `step_fractions`, steps taken over H, come from the workers and may be lies.
     At most `max_filtered_count` contributions get zero weight.
     """
     trust, factors, tensor_factors = np.ones(len(workers)), np.ones(len(workers)), np.ones_like(squared_norms)
     history, sketches = history.copy(), sketches.astype(np.float64)  # both are edited in place
     displacements = history[:_DISPLACEMENT_ROW_COUNT, :-1].reshape(-1, SKETCH_SIZE)
-    shares = data_shares = shard_sizes / shard_sizes.sum()
     if settings.rule == "spectral":
         byzantine_count = settings.get_byzantine_count(len(history) - _DISPLACEMENT_ROW_COUNT)
         minority_count = (len(workers) - 1) // 2
         factors, tensor_factors = _clip_norms(squared_norms, byzantine_count)
         sketches *= factors[:, None]
         if group_size := min(byzantine_count, minority_count):
-            shares = _cap_shares(data_shares, settings.max_shard_weight)
             # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
             history[_DISPLACEMENT_ROW_COUNT:, :-1] *= np.repeat(np.array(HISTORY_DECAYS, np.float32), SKETCH_SIZE)
             rows = history[_DISPLACEMENT_ROW_COUNT + workers]
@@ -185,7 +154,7 @@ def compute_weights(
         lowest = np.argsort(trust * factors, kind="stable")[: np.clip(max_filtered_count, 0, minority_count)]
         trust[lowest[(trust * factors)[lowest] < MIN_TRUST]] = 0
 
-    shares = trust * shares / (trust @ shares)
+    shares = trust * shard_weights / (trust @ shard_weights)
     aggregate = shares @ sketches
     displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * displacements + aggregate
     history[:_DISPLACEMENT_ROW_COUNT, :-1] = displacements.reshape(_DISPLACEMENT_ROW_COUNT, -1)
@@ -194,5 +163,4 @@ def compute_weights(
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
     floors = 1e-37 * (trust > 0)
     weights = np.maximum((shares * factors)[:, None] * tensor_factors, floors[:, None])
-    relative_weights = np.round(shares * factors / data_shares, 3)
-    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, floors), relative_weights, spread, history)
+    return Weighing(weights.astype(np.float32), np.maximum(trust * factors, floors), spread, history)

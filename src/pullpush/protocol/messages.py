@@ -37,8 +37,6 @@ class Announcement(Struct, frozen=True, kw_only=True):
     head: Commit
     sealed_nonce: str | None = None
     """The nonce of the receiving worker's newest contribution that is in a commit."""
-    relative_weight: float = 1.0
-    """That contribution's `SealedContribution.relative_weight`, if it is in `head`."""
     placement: Placement
     remaining_seconds: float | None = None
     """Time until contributions are due; None while there is no deadline."""

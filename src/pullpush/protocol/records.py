@@ -69,8 +69,6 @@ class SealedContribution(Struct, frozen=True, array_like=True):
     """The part of its nominal weight that the rule left it, from 0 (filtered) to 1."""
     nonce: str = ""
     """Tells the worker which of its contributions this was."""
-    relative_weight: float = 1.0
-    """Its weight over its share of the sealed workers' data."""
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -11,6 +11,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_outer_coefficients
+from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.algorithm.sketch import SKETCH_SIZE
 from pullpush.algorithm.weights import compute_weights, extend_history
 from pullpush.config import Config
@@ -66,7 +67,7 @@ class Attempt:
             workers=workers,
             sketches=np.stack([member.sketch for member in members]),
             squared_norms=np.stack([member.squared_norms for member in members]),
-            shard_sizes=np.array(config.shard_sizes)[workers],
+            shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             history=extend_history(history, config.worker_count),
             max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
@@ -140,11 +141,8 @@ class Attempt:
                 round(member.header.train_seconds, 4),
                 float(f"{trust:.3g}"),
                 member.header.nonce,
-                relative_weight,
             )
-            for (worker, member), trust, relative_weight in zip(
-                self.sealed.items(), self.weighing.trust, self.weighing.relative_weights.tolist(), strict=True
-            )
+            for (worker, member), trust in zip(self.sealed.items(), self.weighing.trust, strict=True)
         )
         return Record(
             commit=commit,

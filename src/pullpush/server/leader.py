@@ -78,7 +78,6 @@ class Leader:
             epoch=self._epoch,
             head=self.run.head.commit,
             sealed_nonce=self.run.sealed_nonces.get(worker),
-            relative_weight=self.run.relative_weights.get(worker, 1.0),
             placement=self._round.placement,
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             attempt=self._attempt_id,

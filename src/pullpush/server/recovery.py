@@ -39,15 +39,12 @@ class RunState:
     """From the newest snapshot to the head."""
     sealed_nonces: dict[int, str] = field(default_factory=dict)
     """By worker: its newest contribution in any committed round."""
-    relative_weights: dict[int, float] = field(default_factory=dict)
-    """By worker, in the head."""
 
     def advance(self, record: Record, history: Floats) -> None:
         """Makes `record` the head."""
         first = self.slicing.get_snapshot_round(record.round)
         self.recent_commits = [commit for commit in (*self.recent_commits, record.commit) if commit.round >= first]
         self.sealed_nonces |= record.earlier_nonces | {member.worker: member.nonce for member in record.sealed}
-        self.relative_weights = {member.worker: member.relative_weight for member in record.sealed}
         self.head, self.history = record, history
 
 

@@ -15,6 +15,7 @@ from typing import Self
 import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.concurrency import LoopThread
@@ -162,7 +163,6 @@ class ArrayWorker:
             return Outcome(False, refusal)
         announcement = self._thread.run(self._connection.wait_for_head(number))
         is_included = self._nonce is not None and announcement.sealed_nonce == self._nonce
-        self._consensus.record_weight(announcement.relative_weight)
         self._catch_up(announcement.head, is_included)
         connection = self._connection
         self.milestones |= {"sealed": connection.sealed_at, "committed": connection.opened_at}
@@ -191,7 +191,8 @@ class ArrayWorker:
         self.layout = slicing.layout
         self.layout.check_specs(specs)
         self._state = ModelState(slicing)
-        self._consensus = consensus = ConsensusState(self.config.algorithm, self.layout.block_tensors)
+        gain_factor = compute_gain_factors(self.config.algorithm, np.array(self.config.shard_sizes))[self.index]
+        self._consensus = consensus = ConsensusState(self.config.algorithm, self.layout.block_tensors, gain_factor)
         self.parameters, self.start, self.correction = consensus.local, consensus.start, consensus.correction
         self._buffers = np.zeros_like(self._state.buffers)
         self.tensors = self.layout.get_views(self.parameters, self._buffers, self._state.constants)

@@ -1,0 +1,52 @@
+"""What follows from the operator's shard sizes alone: each worker's nominal weight, and its factor on the drift gain.
+
+journal/shard-weights.md has the evidence for each constant.
+"""
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.settings import AlgorithmSettings
+
+CAP_EXEMPTION_SHARE = 0.075
+"""`max_shard_weight` fades out between this share of all data and twice it. The other shards cannot replace so large a
+shard, so capping it costs as much as its absence."""
+MAX_GAIN_FACTOR = 2.0
+"""A higher drift gain oscillates with the outer momentum."""
+
+
+def _sum_suffixes(values: Doubles) -> Doubles:
+    return np.cumsum(values[::-1])[::-1]
+
+
+def _compute_floors(shares: Doubles) -> Doubles:
+    return np.clip(2 * (shares - CAP_EXEMPTION_SHARE), 0, shares)
+
+
+def compute_shard_weights(settings: AlgorithmSettings, shard_sizes: Doubles) -> Doubles:
+    """Returns the whole fleet's nominal weights, which sum to 1.
+
+    Under the default rule, they have the largest cap that is at most `max_shard_weight` times their capped mean.
+    """
+    shares: Doubles = shard_sizes / shard_sizes.sum()
+    if settings.rule != "spectral" or not settings.get_byzantine_count(len(shares)):
+        return shares
+    descending, max_capped_count = np.sort(shares)[::-1], len(shares) / settings.max_shard_weight
+    remainders = _sum_suffixes(descending)
+    # With the k largest capped, cap = max_shard_weight * (k * cap + sum of the others) / n.
+    counts = np.arange(np.ceil(max_capped_count), dtype=np.int64)
+    cap = (remainders[counts] / (max_capped_count - counts)).min()
+    # With the k largest at their floors, the others are scaled to fill what those leave.
+    surpluses = np.cumsum(np.r_[0, (descending - _compute_floors(descending))[:-1]])
+    scale = ((remainders + surpluses) / _sum_suffixes(np.minimum(descending, cap))).min()
+    weights: Doubles = np.maximum(scale * np.minimum(shares, cap), _compute_floors(shares))
+    return weights
+
+
+def compute_gain_factors(settings: AlgorithmSettings, shard_sizes: Doubles) -> Doubles:
+    """Returns each worker's nominal weight over its share of the data, up to MAX_GAIN_FACTOR.
+
+    With its drift gain scaled by this, the corrections sum to zero over the data, and so make up for a part of the cap.
+    """
+    factors: Doubles = compute_shard_weights(settings, shard_sizes) * shard_sizes.sum() / shard_sizes
+    return np.minimum(factors, MAX_GAIN_FACTOR)
