@@ -110,7 +110,7 @@ def main(
     parameter_count: int = typer.Option(1_200_000, help="The default gives each site a slice of three segments."),
     replica_count: int = typer.Option(3, help="Also the number of etcd members."),
     aggregator_count: int = 4,
-    unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the relative weights differ."),
+    unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the shard cap applies."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):

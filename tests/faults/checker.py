@@ -9,13 +9,12 @@ from collections import Counter, defaultdict
 
 from tests.faults import marks
 from tests.faults.history import Answered, Crashed, Fault, Finished, Observed, Revoked, Sent, StatusRead
+from tests.faults.nominal_weights import compute_gain_factors, compute_nominal_weights
 
 STATUS_DELAY_SECONDS = 5.0
 """How long after an outage begins `status` must name its cause."""
 WEIGHT_TOLERANCE = 0.03
 """Relative. The site sums and the aggregate each round a value by up to 0.9%, and a record rounds a trust by 0.5%."""
-MAX_GAIN_FACTOR = 2.0
-"""The limit of `k` in docs/algorithm.md."""
 _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica"}
 
 
@@ -137,8 +136,8 @@ def check_quorum(evidence):
 
 
 def check_average(evidence):
-    """P3: every value of an aggregate is its contributors' average, with the weights that its record states."""
-    sent_marks = defaultdict(set)
+    """P3: every value of an aggregate is its contributors' average, weighted by recorded trust and capped size."""
+    sent_marks, nominal_weights = defaultdict(set), compute_nominal_weights(evidence.config)
     for event in evidence.events[Sent]:
         sent_marks[event.round, event.worker].add(event.mark)
     for number, stored in evidence.stored.items():
@@ -146,10 +145,11 @@ def check_average(evidence):
             continue
         if not _is_within_tolerance(average.shared_range, 1.0):
             yield f"round {number} holds {average.shared_range} times the values that all workers sent"
+        weights = {worker: trust * nominal_weights[worker] for worker, trust in stored.trusts.items()}
         for worker, weight_range in average.weight_ranges.items():
-            for expected, rounding_error in _get_recorded_weights(evidence.config.shard_sizes, stored, worker):
-                if not _is_within_tolerance(weight_range, expected, rounding_error):
-                    yield f"round {number} gives worker {worker} weights in {weight_range}, but records {expected:.4f}"
+            expected = weights.get(worker, 0) / sum(weights.values())
+            if not _is_within_tolerance(weight_range, expected):
+                yield f"round {number} gives worker {worker} weights in {weight_range}, but records {expected:.4f}"
         # A worker that restarted may have sent several marks, so each has a lowest and a highest.
         candidates = [stored.marks.get(worker) or sent_marks[number, worker] for worker in stored.contributors]
         low, high = (statistics.median_low([bound(each or [0]) for each in candidates] or [0]) for bound in (min, max))
@@ -157,17 +157,8 @@ def check_average(evidence):
             yield f"round {number} has {average.buffer_mark} in a buffer whose median over the contributors is {low}"
 
 
-def _get_recorded_weights(shard_sizes, stored, worker):
-    """Yields (weight, rounding error) from the record's relative weights and, with equal shards, from its trusts."""
-    data_share = shard_sizes[worker] / sum(shard_sizes[each] for each in stored.trusts)
-    yield stored.relative_weights.get(worker, 0) * data_share, 0.0005 * data_share  # It has three decimals.
-    if len(set(shard_sizes)) == 1:
-        yield stored.trusts.get(worker, 0) / sum(stored.trusts.values()), 0.0
-
-
-def _is_within_tolerance(value_range, expected, rounding_error=0.0):
-    closest_values = (min(max(expected, value - rounding_error), value + rounding_error) for value in value_range)
-    return all(math.isclose(value, expected, rel_tol=WEIGHT_TOLERANCE) for value in closest_values)
+def _is_within_tolerance(value_range, expected):
+    return all(math.isclose(value, expected, rel_tol=WEIGHT_TOLERANCE) for value in value_range)
 
 
 def check_refused_work(evidence):
@@ -181,7 +172,8 @@ def check_refused_work(evidence):
 
 
 def check_drift_gain(evidence):
-    """An included worker scales its drift gain by the relative weight that this round's record gives it."""
+    """An included worker scales its drift gain by its nominal weight over its share of the data."""
+    gain_factors = compute_gain_factors(evidence.config)
     for event in evidence.events[Answered]:
         stored = evidence.stored.get(event.round)
         if event.correction_step is None or stored is None:
@@ -189,9 +181,9 @@ def check_drift_gain(evidence):
         # The aggregate holds `weight` times the worker's mark, so u - d is (weight - 1) d there.
         weight = stored.average.weight_ranges.get(event.worker, [0])[0]
         factor = event.correction_step / (evidence.config.algorithm.drift_gain * (weight - 1))
-        expected = min(stored.relative_weights.get(event.worker, 0), MAX_GAIN_FACTOR)
-        if not math.isclose(factor, expected, rel_tol=WEIGHT_TOLERANCE, abs_tol=1e-4):
-            yield f"worker {event.worker} scaled its drift gain by {factor:.3f} in round {event.round}, not {expected}"
+        expected = gain_factors[event.worker]
+        if not math.isclose(factor, expected, rel_tol=WEIGHT_TOLERANCE):
+            yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 
 
 def check_revocation(evidence):

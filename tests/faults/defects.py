@@ -11,11 +11,12 @@ import msgspec
 
 from pullpush import Client
 from pullpush.config import Config
-from pullpush.server import attempt, coordinator
+from pullpush.server import attempt
 from pullpush.server.aggregator import Aggregator
 from pullpush.server.chain import Chain
 from pullpush.server.etcd_log import EtcdLog
 from pullpush.server.reduction import Reduction
+from pullpush.worker import array_worker
 from pullpush.worker.array_worker import ArrayWorker
 
 
@@ -93,14 +94,10 @@ def keep_refused_work(name):
     ArrayWorker._catch_up = lambda self, head, is_included=False: catch_up(self, head, True)
 
 
-def forget_relative_weights(name):
-    """A new leader does not restore the relative weights of the head."""
-    recover_run = coordinator.recover_run
-
-    async def recover_without_weights(*arguments):
-        return dataclasses.replace(await recover_run(*arguments), relative_weights={})
-
-    coordinator.recover_run = recover_without_weights
+def ignore_shard_cap(name):
+    """The leader weighs by the uncapped sizes, and the workers do not scale their drift gain."""
+    attempt.compute_shard_weights = lambda settings, shard_sizes: shard_sizes
+    array_worker.compute_gain_factors = lambda settings, shard_sizes: [1.0] * len(shard_sizes)
 
 
 def lower_quorum(name):

@@ -24,7 +24,6 @@ class StoredRound(Struct, kw_only=True):
     model_hash: str
     trusts: dict[int, float]
     """By sealed worker."""
-    relative_weights: dict[int, float] = {}
     contributors: list[int]
     marks: dict[int, list[int]] = {}
     traces: list[tuple[int, int]] = []
@@ -143,7 +142,6 @@ def summarize_disk(directory, worker_count):
             parent_hash=commit["parent_hash"],
             model_hash=commit["model_hash"],
             trusts={entry[0]: entry[3] for entry in record.get("sealed", [])},
-            relative_weights={entry[0]: (*entry, 1.0)[5] for entry in record.get("sealed", [])},
             contributors=record.get("contributors", []),
         )
         if number:

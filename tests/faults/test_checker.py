@@ -75,7 +75,6 @@ class History:
             model_hash=f"hash{number}",
             replayed_hash=f"hash{number}",
             trusts=dict.fromkeys(workers, 1.0),
-            relative_weights=dict.fromkeys(workers, 1.0),
             contributors=workers,
             marks={worker: [10 * number + worker] for worker in workers},
             average=create_average(number) if number else None,
@@ -143,7 +142,6 @@ BAD_HISTORIES = {
         "(0.75, 1) times": lambda h: h.change_stored(2, average=create_average(2, shared_range=(0.75, 1))),
         "weights in (0.5, 0.6)": lambda h: h.change_stored(2, average=create_average(2, weight_range=(0.5, 0.6))),
         "but records 0.2000": lambda h: h.change_stored(2, trusts={0: 1, 1: 0.25}),
-        "but records 0.4000": lambda h: h.change_stored(2, relative_weights={0: 1, 1: 0.8}),
         "has 21 in a buffer": lambda h: h.change_stored(2, average=create_average(2, median_worker=1)),
     },
     "check_refused_work": {

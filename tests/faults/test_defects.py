@@ -71,12 +71,12 @@ def test_advanced_correction_violates_refused_work(tmp_path):
         assert "worker 0 advanced its drift correction" in collect_messages(cluster)["check_refused_work"]
 
 
-def test_forgotten_relative_weights_violate_drift_gain(tmp_path):
-    with FaultCluster(tmp_path, shard_sizes=UNEQUAL_SHARD_SIZES, defects=[defects.forget_relative_weights]) as cluster:
+def test_ignored_shard_cap_violates_average_and_drift_gain(tmp_path):
+    with FaultCluster(tmp_path, shard_sizes=UNEQUAL_SHARD_SIZES, defects=[defects.ignore_shard_cap]) as cluster:
         cluster.start_all()
-        cluster.kill(cluster.stop_at_point("coordinator", "replicated"))
-        cluster.wait_for_rounds(3)
-        assert "scaled its drift gain by" in collect_messages(cluster)["check_drift_gain"]
+        messages = collect_messages(cluster)
+    assert "gives worker 2 weights" in messages["check_average"]
+    assert "worker 2 scaled its gain by" in messages["check_drift_gain"]
 
 
 def test_lowered_quorum_violates_quorum_and_pause(tmp_path):

@@ -1,0 +1,34 @@
+"""The shard cap of docs/robustness.md and `k` of docs/algorithm.md, with none of the product's code."""
+
+import numpy as np
+
+EXEMPTION_SHARE = 0.075
+MAX_GAIN_FACTOR = 2.0
+
+
+def _find_largest_value(predicate, upper_bound):
+    """`predicate` must hold from 0 up to the result, and not above it."""
+    lower_bound = 0.0
+    for _ in range(100):
+        middle = (lower_bound + upper_bound) / 2
+        lower_bound, upper_bound = (middle, upper_bound) if predicate(middle) else (lower_bound, middle)
+    return lower_bound
+
+
+def _compute_data_shares(config):
+    return np.divide(config.shard_sizes, sum(config.shard_sizes))
+
+
+def compute_nominal_weights(config):
+    """Returns each worker's weight in a round in which all contribute with full trust."""
+    settings, shares = config.algorithm, _compute_data_shares(config)
+    if settings.rule != "spectral" or settings.byzantine_fraction * len(shares) < 1 - 1e-9:
+        return shares
+    cap = _find_largest_value(lambda each: each <= settings.max_shard_weight * np.minimum(shares, each).mean(), 1.0)
+    capped, floors = np.minimum(shares, cap), np.clip(2 * (shares - EXEMPTION_SHARE), 0, shares)
+    scale = _find_largest_value(lambda each: np.maximum(each * capped, floors).sum() <= 1, 1 / capped.sum())
+    return np.maximum(scale * capped, floors)
+
+
+def compute_gain_factors(config):
+    return np.minimum(compute_nominal_weights(config) / _compute_data_shares(config), MAX_GAIN_FACTOR)
