@@ -24,6 +24,7 @@ _COST = _NO_ATTACK | {"no attack, rule mean": {"rule": "mean"}}
 _LONG_TAIL = {"task": "long-tail"}
 _SMALLEST_QUORUM = {"note": "smallest quorum", "sealed_fraction": 0.56}
 _LARGEST_SHARDS = {"note": "largest shards", "has_largest_shards": True}
+_UNCORRECTED = {"note": "no drift correction", "is_uncorrected": True}
 _FIXED_ATTACKS = (
     *("absent", "sign-flip", "scale", "scale-update", "on-off"),
     *("label-flip", "relabel", "backdoor", "min-max", "mimic"),
@@ -71,6 +72,7 @@ SUITES = {
     "headline": _merge(
         _COST,
         _attack("flip-update", 2.0),
+        *(_attack("flip-update", value, **_UNCORRECTED) for value in (0.5, 1.0)),
         _attack("shift-constant", 0.06, "added to own update", is_camouflaged=True),
         _attack("shift-constant", 0.15),
         _attack("steady-shift", 0.6),
@@ -96,6 +98,7 @@ SUITES = {
         _merge(
             _COST,
             _attack("flip-update", 2.0),
+            _attack("flip-update", 1.0, **_UNCORRECTED),
             _attack("steady-shift", 0.6),
             *(_attack("scaled-split-shift", value) for value in (0.22, 0.26)),
         ),

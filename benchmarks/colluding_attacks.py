@@ -44,6 +44,8 @@ class AttackOptions:
     """Attackers are the workers with the most data, wherever they are."""
     is_camouflaged: bool = False
     """A shift is added to each attacker's own honest update, rather than to the honest mean."""
+    is_uncorrected: bool = False
+    """Attackers train without drift correction, so their own updates keep the whole bias of their data."""
     start_progress: float = 0.0
     switch_round_count: int = 0
     """If positive, the attack is on for this many rounds, then off for as many."""
@@ -128,6 +130,9 @@ class ColludingAttack(Attack):
         late_count = round((1 - options.sealed_fraction) * len(uploads.updates))
         uploads.is_sealed[self._generator.choice(self._honest_workers, late_count, replace=False)] = False
         uploads.step_fractions[attackers] = options.claimed_step_fraction
+        if options.is_uncorrected:
+            for worker in attackers:
+                simulation.states[worker].record_work(np.zeros(simulation.network.block_tensors[-1] + 1, np.float32), 1)
         is_off = options.switch_round_count and simulation.round_number // options.switch_round_count % 2
         if is_off or simulation.round_number < options.start_progress * simulation.scenario.round_count:
             return

@@ -44,6 +44,13 @@ def test_split_shift_hides_an_orthogonal_shift_among_different_updates(name):
     assert np.linalg.norm(deviations - shift, axis=1).min() > 0.1
 
 
+def test_uncorrected_attackers_have_no_drift_correction():
+    attack = ColludingAttack(AttackOptions(attack="flip-update", is_uncorrected=True), SCENARIO.worker_count)
+    simulation = Simulation(SCENARIO, AlgorithmSettings(), attack)
+    simulation.run_round()
+    assert [index for index, state in enumerate(simulation.states) if not state.correction.any()] == [0, 1, 2, 3]
+
+
 def test_shift_without_a_strength_is_refused():
     with pytest.raises(ValueError, match="'ipm' needs a strength"):
         ColludingAttack(AttackOptions(attack="ipm"), 40)
