@@ -52,10 +52,10 @@ is the true optimum for any positive weights. With the default decay, a worker a
 | The trust | 90.40 | 90.47 | | |
 | `w / p`, at most 1 | 90.64 | 90.91 | | |
 | `w / p` over its largest value | 90.07 | 90.55 | | |
-| **`w / p`** | 90.91 | 90.87 | 90.41 | 90.52 |
+| `w / p` | 90.91 | 90.87 | 90.41 | 90.52 |
 | `(6 w / p - 1) / 5`, which restores the whole influence | 90.82 | 91.03 | 90.35 | 90.41 |
 
-The default limits the factor to 2. By itself, with the part above 5% exempt:
+With the factor limited to 2, by itself, with the part above 5% exempt:
 
 | Mean of four seeds | Without | With |
 |---|--:|--:|
@@ -65,6 +65,31 @@ The default limits the factor to 2. By itself, with the part above 5% exempt:
 | `long-tail`, 16 workers | 89.05 | 88.52 |
 | `mixture`, 64 workers | 88.14 | 87.98 |
 
-It won all eight pairs at 256 workers, by 0.3 on average, and was adopted for that. The small fleets lean the other way; most of
+It won all eight pairs at 256 workers, by 0.3 on average. The small fleets lean the other way; most of
 their difference is seed 3, and with the part above 2% exempt it was -0.07 and +0.15. On `mixture` at 256 workers and on `cnn` it changed
 nothing measurable. It did not replace the exemption: with it alone, seed 3 at 64 workers ended at 65.3.
+
+## Only the cap's part of the weight
+
+The first version sent each worker its `w / p` with every commit. A reviewer pointed out that this gives attackers exact
+feedback on the filter, which the design forbids. The table above had already shown that the trust alone gains nothing. So
+the factor is now the capped share over the data share, a constant that each worker computes from the cluster file, and no
+message changed. The same review found that the cap was computed over the sealed workers, so a shard of 7% became exempt when
+a site was cut off. It is now computed over the fleet.
+
+The first version had one more effect. `flip-update` cost 0.7 more on `mixture` (86.65 against 87.35), since a penalized
+attacker's correction shrank and its flipped update regained the whole bias of its data. A real attacker can drop its
+correction under any rule, so that became an option of the simulated attacks.
+
+Attack strengths on seed 0 under the first version, at 256 workers:
+
+| Task, with its accuracy under no attack | Attack | Strength: accuracy |
+|---|---|---|
+| `mixture`, 88.70 | `flip-update` | 1: 87.21; 2: 86.65; 4: 87.75 |
+| | `split-shift` | 0.125: 87.60; 0.16: 87.09; 0.2: 87.97 |
+| | `scaled-split-shift` | 0.1: 87.91; 0.125: 87.22; 0.16: 87.09; 0.2: 87.45 |
+| | `steady-shift` | 0.25: 87.97; 0.4: 88.06; 0.6: 87.92; 0.8: 87.66 |
+| `long-tail`, 91.06 | `ipm`, largest shards | 0.5: 87.88; 0.9: 87.64; 1.4: 87.69 |
+| `cnn`, 82.64 | `flip-update` | 1: 80.28; 2: 80.30; 4: 80.22 |
+| | `scaled-split-shift` | 0.18: 80.06; 0.22: 79.81; 0.26: 79.72 |
+| | `steady-shift` | 0.4: 81.02; 0.6: 80.60 |
