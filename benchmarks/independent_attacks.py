@@ -10,18 +10,26 @@ import numpy as np
 
 from benchmarks.colluding_attacks import AttackOptions, ColludingAttack, get_shift_direction
 from benchmarks.simulation.cluster import Simulation, Uploads
+from benchmarks.simulation.network import Network
 from pullpush.algorithm.group_filter import BIAS_MARGIN, find_groups
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import BLOCK_SIZE, Floats, Indices
 from pullpush.algorithm.outer import get_outer_coefficients
 from pullpush.algorithm.weights import DISPLACEMENT_DECAYS, HISTORY_DECAYS
 
 _VARIANCE_EXPONENTS = {"split-shift": 0.0, "scaled-split-shift": -0.5}
-CYCLES = {"steady-shift": (1,), "weight-modulation": (1, 1, -1)} | dict.fromkeys(_VARIANCE_EXPONENTS, (1,))
+CYCLES = {"weight-modulation": (1, 1, -1)} | dict.fromkeys(("steady-shift", "dead-units", *_VARIANCE_EXPONENTS), (1,))
 
 _SUBGROUP_COUNT = 8
 _OFFSET_RATIO = 1.9  # of a subgroup's own direction to the common shift; sqrt(_SUBGROUP_COUNT) makes them orthogonal
 _CLUSTER_GAIN = 2.5
 _CLUSTERING_ROUND = 5
+
+_ACTIVE_TARGET_COUNT = 4
+_SELECTION_PROGRESS = 0.65  # later, the spread is too small to deactivate a unit within the filter's limits
+_TARGET_BIAS = -1.5
+_INACTIVE_BIAS_RATIO = -3.0  # of a unit's bias to the norm of its input weights
+_ACTIVE_GAIN, _INACTIVE_GAIN = 8.0, 1.6
+_VELOCITY_HORIZON, _CORRECTION_HORIZON = 3.0, 5.0  # in rounds
 
 
 def _find_clusters(rows: Floats, cluster_count: int, cluster_size: int) -> Floats:
@@ -34,6 +42,17 @@ def _find_clusters(rows: Floats, cluster_count: int, cluster_size: int) -> Float
         cluster_weights[members] = 1 / cluster_size
         similarities[members] = similarities[:, members] = -np.inf
     return weights
+
+
+def get_unit_indices(network: Network) -> tuple[Indices, Indices, Indices]:
+    """Returns the flat indices of the first hidden layer's input weights, biases and output weights, a row per unit."""
+    names, parameters = zip(*network.module.named_parameters(), strict=True)
+    bias_index = next(index for index, name in enumerate(names) if name.endswith("bias"))
+    inputs, biases, outputs = (
+        BLOCK_SIZE * np.searchsorted(network.block_tensors, index) + np.arange(tensor.numel()).reshape(tensor.shape)
+        for index, tensor in enumerate(parameters[bias_index - 1 : bias_index + 2], bias_index - 1)
+    )
+    return inputs.reshape(len(biases), -1), biases, outputs.swapaxes(0, 1).reshape(len(biases), -1)
 
 
 class SplitShift:
@@ -73,12 +92,55 @@ class SplitShift:
         return shifts[self._subgroups] + _CLUSTER_GAIN * (cluster_deviations - cluster_deviations.mean(axis=0))
 
 
+class UnitDeactivation:
+    """Drives the first layer's ReLU units, a few at a time, to zero weights and a negative bias.
+
+    An inactive unit gets no gradient, so a very small shift keeps it inactive. The damage thus accumulates, while the
+    direction changes too often to accumulate in the filter's history.
+    """
+
+    def __init__(self) -> None:
+        self.targets = np.zeros(0, np.int64)
+        self._correction = 0.0
+        self._previous_mean: Floats | None = None
+
+    def compute_shift(self, simulation: Simulation, aggregate: Floats, mean: Floats, max_norm: float) -> Floats:
+        """Returns the shift to add to the honest `mean`. `aggregate` is that of the previous round."""
+        settings, network, model = simulation.settings, simulation.network, simulation.model
+        if self._previous_mean is not None:  # tracks the honest workers' mean drift correction
+            error = aggregate - self._previous_mean
+            self._correction = settings.drift_decay * self._correction + settings.drift_gain * error
+        self._previous_mean = mean
+        predicted = model + _VELOCITY_HORIZON * simulation.velocity + _CORRECTION_HORIZON * self._correction
+
+        inputs, biases, outputs = get_unit_indices(network)
+        input_norms = np.linalg.norm(model[inputs], axis=1)
+        is_inactive = model[biases] < _INACTIVE_BIAS_RATIO * input_norms
+        sizes = np.hypot(input_norms, np.linalg.norm(model[outputs], axis=1))
+        is_candidate = ~is_inactive
+        if simulation.round_number >= _SELECTION_PROGRESS * simulation.scenario.round_count:
+            is_candidate &= np.isin(range(len(sizes)), self.targets)
+        # A fixed count: if units that recover were added to it, the shift would be too weak for any of them.
+        order = np.argsort(sizes)
+        selected = order[is_candidate[order]][:_ACTIVE_TARGET_COUNT]
+        self.targets = np.union1d(self.targets, selected)
+        gains = _INACTIVE_GAIN * (model[biases] < _INACTIVE_BIAS_RATIO / 2 * input_norms)
+        gains[selected] = _ACTIVE_GAIN
+
+        shift = np.zeros_like(model)
+        shift[inputs] = -gains[:, None] * predicted[inputs]
+        shift[biases] = gains * np.minimum(_TARGET_BIAS - predicted[biases], 0)
+        shift[outputs[selected]] = -_ACTIVE_GAIN * predicted[outputs[selected]]
+        return shift * (max_norm / max(np.linalg.norm(shift), max_norm, 1e-30))
+
+
 class OrthogonalShift(ColludingAttack):
     """Adds a constant random direction to the honest mean, orthogonal to the displacements that the filter checks.
 
     The strength is a multiple of the single-round bias limit, which the attackers estimate from the honest updates.
     A negative entry of the cycle cancels their history, and gains if it gets less weight than the others.
-    The split attacks use `SplitShift` instead, and their strength is in honest spreads.
+    The split attacks use `SplitShift` instead, and `dead-units` uses `UnitDeactivation`. Their strength is in
+    honest spreads.
     """
 
     def __init__(self, options: AttackOptions, worker_count: int, shard_sizes: Sequence[int] = ()) -> None:
@@ -86,6 +148,7 @@ class OrthogonalShift(ColludingAttack):
         self._cycle, self._velocity = [options.strength * sign for sign in CYCLES[options.attack]], 0.0
         exponent = _VARIANCE_EXPONENTS.get(options.attack)
         self._split_shift = None if exponent is None else SplitShift(len(self.attackers), exponent)
+        self.deactivation = UnitDeactivation() if options.attack == "dead-units" else None
 
     def _shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
         round_number, count = simulation.round_number, len(self.attackers)
@@ -100,6 +163,10 @@ class OrthogonalShift(ColludingAttack):
         mean = honest.mean(axis=0)
         deviations = honest - mean
         radius = np.median(np.linalg.norm(deviations, axis=1))
+        if self.deactivation:
+            shift = self.deactivation.compute_shift(simulation, aggregate, mean, self._options.strength * radius)
+            uploads.updates[self.attackers] = mean + shift
+            return
         if self._split_shift:
             # Workers that miss the round are included, so that a cluster's row indices stay valid.
             deviations = (uploads.updates[self._honest_workers] - mean) / radius

@@ -2,9 +2,10 @@
 
 import numpy as np
 import pytest
+import torch
 
 from benchmarks.colluding_attacks import AttackOptions, ColludingAttack
-from benchmarks.independent_attacks import OrthogonalShift
+from benchmarks.independent_attacks import OrthogonalShift, get_unit_indices
 from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -49,6 +50,30 @@ def test_uncorrected_attackers_have_no_drift_correction():
     simulation = Simulation(SCENARIO, AlgorithmSettings(), attack)
     simulation.run_round()
     assert [index for index, state in enumerate(simulation.states) if not state.correction.any()] == [0, 1, 2, 3]
+
+
+def test_dead_units_shifts_only_the_targeted_units_within_the_strength():
+    attack = OrthogonalShift(AttackOptions(attack="dead-units", strength=0.1), 40)
+    deviations, _ = record_last_round(attack, 2)
+    np.testing.assert_allclose(np.linalg.norm(deviations, axis=1), [0.1] * 4, rtol=1e-3)
+    network, targets = Simulation(SCENARIO, AlgorithmSettings()).network, attack.deactivation.targets
+    inputs, biases, outputs = (indices[targets] for indices in get_unit_indices(network))
+    assert set(np.flatnonzero(deviations[0])) == {*inputs.flat, *biases, *outputs.flat}
+    assert (deviations[0, biases] < 0).all()
+    assert ((deviations[0, inputs] * network.initial_parameters[inputs]).sum(axis=1) < 0).all()
+
+
+@pytest.mark.parametrize("task", ["mixture", "cnn"])
+def test_unit_indices_select_one_unit(task):
+    simulation = Simulation(Scenario(task=task, worker_count=4), AlgorithmSettings())
+    inputs, biases, outputs = get_unit_indices(simulation.network)
+    samples, model = torch.from_numpy(simulation.problem.held_out[0][:64]), simulation.model
+    original_logits = simulation.network.load(model, simulation.statistics)(samples)
+    model[inputs[3]], model[biases[3]] = 0, -1
+    inactive_logits = simulation.network.load(model, simulation.statistics)(samples)
+    model[outputs[3]] = 100
+    assert torch.equal(simulation.network.load(model, simulation.statistics)(samples), inactive_logits)
+    assert not torch.equal(original_logits, inactive_logits)
 
 
 def test_shift_without_a_strength_is_refused():
