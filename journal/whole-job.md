@@ -34,7 +34,7 @@ depending on the machine. The median round took 3.0 s, of which 0.35 s summed an
 
 ## The full runs
 
-Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. docs/whole-job.md has the figures.
+Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. docs/whole-job.md has the fault-free runs' figures.
 The fault schedule was fixed before the first fault, by wall-clock time. The checker found no violation in 717,000 events.
 `long-tail` ran later, once and alone, on commit 9dc4412 and 72 cores: no violation in 240,000 events.
 
@@ -63,3 +63,32 @@ The fault schedule was fixed before the first fault, by wall-clock time. The che
 
 With the earlier defaults (79b96d4: `drift_decay` 0.96, `max_shard_weight` 2), the same seed on real machines gave 88.83
 fault-free, 88.56 with this attack, a power loss and a site cut, and 80.84 on `cnn`, with another learning rate.
+
+## The run with attackers and faults, after the rule changed
+
+Measured on real machines: seed 10, the same attack and fault schedule, one run for each commit. The last two ran alone on 72 cores.
+3f9041f added the residual limit, and scaled each worker's drift gain by its weight in the round. e402106 replaced that scale
+with a constant, which is 1 on `mixture`. The fault-free run was not repeated, for lack of machine time.
+
+| | 3571472 | 3f9041f | e402106 | e402106, simulated without faults |
+|---|--:|--:|--:|--:|
+| Accuracy at round 60 | 85.17 | 85.05 | 85.47 | 85.07 |
+| At round 120 | 87.25 | 86.86 | 86.72 | 87.22 |
+| At round 210 | 88.71 | 88.71 | 88.35 | 88.78 |
+| At round 300 | 88.55 | 88.46 | 88.41 | 88.58 |
+| Worst class | 85.9 | 79.5 | 84.6 | 83.5 |
+| Mean trust: honest; attackers | 0.98; 0.95 | 0.92; 0.85 | 0.94; 0.88 | 0.94; 0.93 |
+| Honest trust by site, rounds 281 to 300 | 0.99 to 1.00 | 0.73 to 0.95 | 0.98 to 1.00 | |
+| Seconds added by the power loss; the site cut | 1.6; 1.6 | 1.9; 1.0 | 1.9; 6.1 | |
+| By the quorum outage; the storage outage | 15.0; 14.5 | 16.4; 13.8 | 17.1; 12.9 | |
+| Updates refused as late | 128 | 187 | 64 | |
+| Violations of P1 to P4, in 237,000 events each | 0 | 0 | 0 | |
+
+- The three final accuracies are within the noise of 0.2. All miss P6, by 0.04 to 0.18 points.
+- At 3f9041f, honest trust in three sites fell from round 200 to the end, after the last fault, and the worst class lost 5 points.
+  At e402106 it recovered. That suggests feedback between trust and the scaled gain, but one run of each does not prove it.
+- At e402106 the cut site also held the leader. Its successor led 2.8 s after the cut, and committed the round 3.6 s later.
+  The second interval was not broken down.
+- At 3f9041f, the round of the quorum outage was committed with exactly Q = 142 contributors, and 114 updates from the
+  returning sites were refused as late. The other two runs included all 256. Both outcomes satisfy P3.
+- The last two runs recorded their evidence with tests/faults of 3f9041f, so they do not check the gain factor that each worker applied.
