@@ -67,7 +67,7 @@ fault-free, 88.56 with this attack, a power loss and a site cut, and 80.84 on `c
 ## The run with attackers and faults, after the rule changed
 
 Measured on real machines: seed 10, the same attack and fault schedule, one run for each commit. The last two ran alone on 72 cores.
-3f9041f added the residual limit, and scaled each worker's drift gain by its weight in the round. e402106 replaced that scale
+3f9041f changed the residual limit, and scaled each worker's drift gain by its weight in the round. e402106 replaced that scale
 with a constant, which is 1 on `mixture`. The fault-free run was not repeated, for lack of machine time.
 
 | | 3571472 | 3f9041f | e402106 | e402106, simulated without faults |
