@@ -211,3 +211,83 @@ The power -1 became `scaled-split-shift`. It added 0.1 to 0.6 points on each of 
   and 3 at 256. It also uses rows at full strength whatever their trust. Dedicated decoys were not tried.
 - **Exhausting the passes.** A pass penalizes only ratios above 0.7 of the largest, and there are 6 passes. Decoys with
   graded ratios could use them up, but the norm limit appears to keep one worker's ratio too low.
+
+## Version E: the rule with the quantile limit (e402106)
+
+A third reader's attack, `dead-units`, costs **5.3 points** at 256 workers x 300 rounds, against the target of 2.0.
+
+    python -m benchmarks.attacks custom --set 'attack="dead-units"' --set strength=0.27
+
+| seed (not used in the search) | fault-free | attacked | points lost | worst class | attackers' trust |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 88.97 | 82.98 | 5.98 | 72.8 | 0.62 |
+| 11 | 89.01 | 83.89 | 5.12 | 76.6 | 0.66 |
+| 12 | 88.78 | 84.03 | 4.75 | 66.3 | 0.63 |
+
+With the same options, 64 workers x 300 rounds lose 2.35 on seed 0.
+
+### Design
+
+The rule bounds a bias per round, and relies on the honest workers to undo its effect. They cannot undo an inactive ReLU
+unit, which gets no gradient. The attackers all send the honest mean plus one shift. It drives the four smallest active
+units of the first layer toward zero weights and a bias of -1.5, and keeps the inactive ones there. The shift is computed
+from a predicted model, which includes the outer velocity and the honest workers' mean drift correction. It needs only the
+honest mean, the spread and the committed models.
+
+On seed 0, 44 of 128 units end inactive. In the prototype, the direction changed every few rounds, so the 50-round history
+stayed at 0.02 to 0.05 spreads per round up to round 120, where a steady shift passes about 0.12. Keeping 37 units
+inactive took a shift of 0.03 spreads, at a trust of 1.00. The quantile limit is not involved in the design.
+
+The first reader had tried shrinking units, and pushing their biases negative, but separately. Neither lasts alone: a unit
+with zero weights regrows, and a unit with a negative bias enlarges its weights.
+
+### Search
+
+What inactive units cost, forced by a bias of -30 at 64 workers x 100 rounds on seed 0 (fault-free is about 87): 32 of the
+first layer's 128 give 84.2, 64 of them 76.9, and 32 of the second layer's 64 give 81.5.
+
+Runs of the first 50 rounds at 64 workers, seed 0:
+
+| variant | inactive units |
+| --- | --- |
+| Shrink weights and lower the bias, orthogonal to the displacements; the same in the second layer | 5 to 6; 0 |
+| Cancel the projections in the other coordinates, with a slack of 0.1 and the output weights included | 0 to 1, at trust 0.2 |
+| The same on the input weights only, with or without a limit on both histories | 6 to 8 |
+| Only the bias, to -12; weights and a bias of -5 | 0; 3 |
+| Predict the drift correction 10 rounds ahead, output weights at gain 0.2; at gain 1; 20 rounds ahead | 6; 9; 0 |
+| The second layer, with that prediction | 0 |
+
+A random search of 122 such runs at 32 workers reached 12 to 13, and gave the constants. Full runs at 256 x 300 follow; the
+fault-free accuracy is about 88.75 on seeds 0 and 1. Rows marked P are a prototype on 3f9041f that also canceled the
+projections on the displacements, unless stated.
+
+| variant | seed | strength | units at a time | last selection round | inactive units | accuracy |
+| --- | --- | --- | --- | --- | --- | --- |
+| P, before the random search | 0 | 0.35 | 2 | 300 | 39 | 83.83 |
+| P | 0 | 0.30 | 5 | 300 | 39 | 84.04 |
+| P | 0 | 0.23 | 6 | 160 | 41 | 83.83 |
+| P | 0 | 0.28 | 9 | 100 | 18 | stopped |
+| P, projections not canceled | 0 | 0.28 | 6 | 120 | 37 | 85.00 |
+| P, plus a split shift of 0.15 from round 170 | 0 | 0.28 | 6 | 120 | 37 | 84.39 |
+| Recovered units add to the count | 0 | 0.25 | 5 | 165 | 20 | 86.41 |
+| The same | 1 | 0.30 | 4 | 186 | 40 | 84.16 |
+| The same | 2 | 0.25 | 3 | 225 | 32 | 84.10 |
+| Fixed count; became `dead-units` | 0 | 0.27 | 4 | 195 | 44 | **83.13** |
+
+With too many units at a time, the shift is too weak for any of them and the attackers lose their trust. Four more runs
+(strengths 0.21 and 0.27, 3 or 4 units) were stopped at rounds 140 to 200, behind the last row.
+
+### Wrong guesses
+
+- **Reversing the shift late.** A history that swings from its negative limit to its positive one should pass more in the
+  rounds that decide the final model. `scaled-split-shift` at -0.14, then +0.26 from round 180 or +0.34 from round 210, fell
+  to a trust of 0.1 within 10 rounds. The first had recovered to 88.2 by round 230. Both were stopped.
+- **Canceling the projections** seemed essential. Both versions deactivated 37 units, so `dead-units` omits it.
+- **A longer list of targets** seemed harmless. Units that recovered diluted the shift, which halved the count on seed 0.
+
+### Not run
+
+**This is not the attack's worst case.** The late split shift appears to add 0.6, and is not part of `dead-units`. The
+attack also wastes its trust after round 200, and selects the least useful units. It was not run on `cnn` or `long-tail`.
+Raising or lowering the quantile, decoy rows and the weighted drift gain, which e402106 removed, were not tried. No defense
+was tried either; candidates are a limit per unit rather than per tensor, and reinitializing inactive units.
