@@ -80,6 +80,7 @@ SUITES = {
         _attack("scaled-split-shift", 0.16),
         _attack("scaled-split-shift", 0.16, "spread out", is_spread_out=True),
         _attack("steady-shift", 0.4, **_SMALLEST_QUORUM),
+        _attack("dead-units", 0.27),
     ),
     "long-tail": apply_scenario(
         _LONG_TAIL,
