@@ -190,3 +190,35 @@ thread's scheduler statistics, while the leader was killed again and again (meas
 So no step is slow by itself: about 0.1 s of work outlasts the 2 s lease when the process gets 4% of a core. The earlier
 unexplained leader loss of 10.6 s was also on an overloaded machine, and probably had this cause. A longer lease was not tried,
 since it would slow the takeovers that wait for it on healthy machines. Which work takes the 0.1 s was not traced.
+
+## Third check: the shard cap and the scaled drift gain
+
+Commit 3f9041f exempted very large shards from the cap, and scaled each worker's drift gain by a weight that the leader stored in the
+record and announced. The promises were listed again. Those of the second check still had their checks; these were new.
+
+| Promise | Check |
+|---|---|
+| Weights follow the shard sizes, with the cap and its exemption | Added: `check_average` with unequal shards. Every earlier marked history had equal ones, so neither was ever exercised under faults. |
+| A worker's drift gain is scaled by `k` | Added: `check_drift_gain`. |
+| Workers never get weights | None; found false by reading (24). `Announcement` has no such field any more. |
+| Old records open; the largest fleet's record fits the commit log | `tests/inspection/test_stored_run.py`; `tests/server/test_commit_log.py` |
+| A local run resumes although a port was taken | `tests/cli/test_run.py`, without the checker |
+
+The gain is measured, not read from the worker. In a worker's own mark block the aggregate is `w d`, so the correction's increment is
+`drift_gain k (w - 1) d`. The worker records that increment, and the disk gives `w`. The expected `k` and the nominal weights come
+from a second implementation of the cap, by bisection; on random fleets it agrees with the product's to 1e-13.
+
+All three faults came from reading the change. 315 faults on that commit (seeds 800 to 806) violated nothing; 90 of them had unequal
+shards, and 180 ran with a first version of the new check, which compared the applied gain with the record's weight.
+
+| | Symptom | Cause | Fix, in e402106 |
+|---|---|---|---|
+| 24 | Every worker learned its own trust in every round, which protocol.md rules out. | The announcement carried the weight. | `k` is a constant that a worker computes from the cluster file. |
+| 25 | A shard with 7% of 256 workers' data had 1.25 times the mean weight, but 6.3 times with a quarter of the workers absent (computed). | The exemption took shares of the sealed workers' data. | Nominal weights are computed over the whole fleet. |
+| 26 | Shard sizes of 1e15 and 1e-310 gave a weight of NaN, which JSON stores as `null` and no decoder of the record accepts. | The share underflowed to zero. | The record has no such field, and sizes start at 1e-15. |
+
+Two alarms were the suite's own. The first broken leader, which was to forget the weights at a takeover, passed the check: the defect
+had cleared them for the wrong record. And a trial run reported ten lost rounds, because its script failed to stop the servers before it
+read their disks; read after the stop, all were there.
+
+One limit remains: a worker computes `k` when it starts, so after the shard sizes or the fleet change, it keeps the old one until it restarts.
