@@ -46,9 +46,11 @@ _SEARCHED_STRENGTHS = {
 }
 _HEADLINE_STRENGTHS = {
     "flip-update": (1.0, 2.0, 4.0),
-    "split-shift": (0.125, 0.16, 0.2),
-    "scaled-split-shift": (0.1, 0.125, 0.16, 0.2),
-    "steady-shift": (0.25, 0.4, 0.6, 0.8),
+    "shift-constant": (0.1, 0.15),
+    "shift-evasive": (0.07, 0.11),
+    "split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
+    "scaled-split-shift": (0.1, 0.125, 0.16, 0.2, 0.26),
+    "steady-shift": (0.25, 0.4, 0.6, 0.8, 1.1),
 }
 _CNN_STRENGTHS = {"flip-update": (1.0, 2.0, 4.0), "scaled-split-shift": (0.18, 0.22, 0.26), "steady-shift": (0.4, 0.6)}
 _WORST_STRENGTHS = {

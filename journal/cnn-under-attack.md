@@ -90,7 +90,21 @@ one seed of four at 64 workers. So the limit applies only from f = 16, and only 
 
 ## The choice
 
-The quantile limit at 1.35, and a weight decay of 1e-3 for the `cnn` task. Every configuration that kept the drift gain ended near
+The `cnn` task's weight decay is now 1e-3. The quantile limit at 1.35 was the default in commits 3f9041f and e402106, and was
+then removed. Held-out seeds at 256 workers showed what the falling honest trust above should already have told:
+
+| Points lost, unless stated | Before | With the quantile limit, the new weight decay and shard-weights.md |
+|---|--:|--:|
+| `mixture`, the worst split shift | 1.97 | 1.72 |
+| `mixture`, `flip-update` | 1.44 | 1.62 |
+| `cnn`, the worst split shift; `steady-shift`; `flip-update` | 5.07; 3.70; 4.62 | 2.94; 2.08; 3.90 |
+| `cnn`, no attack: accuracy; the same under `mean` | 81.68; 81.68 | 81.16; 81.27 |
+| `long-tail`, no attack: accuracy; worst seed's gap | 90.69; 2.06 | **90.34; 3.58** |
+| `long-tail`, no attack: worst class; honest trust | 69.1; 0.95 | **60.6; 0.81** |
+
+It harms honest workers with unequal shards in every run, and it does not lower the worst attack's cost on `mixture`, which is
+that of `dead-units` (independent-attack.md). This decision used the held-out seeds; it restores the earlier limit and tunes nothing.
+On seed 0, weight decay alone gave the CNN as much as both together. Every configuration that kept the drift gain ended near
 79.5 under its worst attack, so the CNN still misses P5. A lower gain trades that against P6, which `mixture` only just meets.
 
 An explanation that fits, not a proof: 25 honest workers' own sampling noise has a mean of a fifth of one worker's, and 25 attackers

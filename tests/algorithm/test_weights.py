@@ -3,8 +3,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pullpush.algorithm.bias_regression import BiasRegression
-from pullpush.algorithm.group_filter import filter_groups
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE
 from pullpush.algorithm.weights import (
@@ -140,18 +138,6 @@ def test_bias_of_honest_size_is_limited_if_no_other_worker_shares_its_direction(
         sketches = fleet.draw() + 0.15 * biases
         trust = fleet.weigh(sketches - sketches.mean(axis=0) + progress).trust
     assert trust[decoy_count:20].mean() < 0.7 and trust[20:].mean() > 0.95
-
-
-def test_residuals_of_most_groups_do_not_raise_the_residual_limit(monkeypatch):
-    """A fifth of the groups have a residual of 1, and the others of 2."""
-
-    def compute_residuals(self, members, trust, group_size):
-        return np.where(np.arange(len(members)) % 5, 2.0, 1.0)
-
-    monkeypatch.setattr(BiasRegression, "compute_residuals", compute_residuals)
-    rows = Fleet(200).draw().astype(np.float32)
-    assert filter_groups(rows, rows[:, :0], 20, limits_residuals=True).mean() < 0.9
-    assert filter_groups(rows, rows[:, :0], 10, limits_residuals=True).mean() > 0.98  # too small for that limit
 
 
 def test_decoy_groups_do_not_raise_the_limit():

@@ -15,16 +15,12 @@ BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
 RESIDUAL_MARGIN = 0.25
 """The same for the part of a bias that the other rows do not explain."""
-RESIDUAL_QUANTILE_FACTOR = 1.35
-"""A second limit of that part, as a multiple of the groups' 16% quantile. Attackers that join most groups raise the
-median, but not that quantile. See journal/cnn-under-attack.md."""
 PROJECTION_LIMIT = 3.5
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 BIAS_CLIP_RANGE = 2.0
 """Up to this multiple of the limit, a bias is only scaled down to the limit. A steeper penalty would drop a rare class:
 the less weight its holders get, the larger their bias grows."""
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
-_MIN_QUANTILE_GROUP_SIZE = 16  # smaller honest groups differ by more than RESIDUAL_QUANTILE_FACTOR
 _PENALTY_EXPONENT = 4
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
@@ -54,10 +50,10 @@ def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, 
     return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
-def _compute_limit(values: Doubles, margin: float, max_quantile_factor: float = np.inf) -> tuple[float, float]:
+def _compute_limit(values: Doubles, margin: float) -> tuple[float, float]:
     """Returns the limit and the median of the groups' `values`. The lower half gives their standard deviation."""
     low, median = np.maximum(np.quantile(values, [0.16, 0.5]), 0.01)
-    return min(median + max(margin * median, 2 * (median - low)), max_quantile_factor * low), median
+    return median + max(margin * median, 2 * (median - low)), median
 
 
 def filter_groups(
@@ -73,7 +69,6 @@ def filter_groups(
     """
     # In a small fleet, the model also follows a single honest worker that holds a class alone.
     projection_limit = PROJECTION_LIMIT * (1 + group_size**-2)
-    quantile_factor = RESIDUAL_QUANTILE_FACTOR if group_size >= _MIN_QUANTILE_GROUP_SIZE else np.inf
     trust, gram = np.ones(len(rows)), rows @ rows.T
     regression = BiasRegression(gram) if limits_residuals else None
     gram += (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
@@ -91,8 +86,7 @@ def filter_groups(
         bias_ratios = biases / bias_limit
         if regression:
             residuals = regression.compute_residuals(members, trust, group_size)
-            residual_limit, _ = _compute_limit(residuals, RESIDUAL_MARGIN, quantile_factor)
-            bias_ratios = np.maximum(bias_ratios, residuals / residual_limit)
+            bias_ratios = np.maximum(bias_ratios, residuals / _compute_limit(residuals, RESIDUAL_MARGIN)[0])
         centered = displacement_projections - trust @ displacement_projections / trust.sum()
         components = (members * trust) @ centered / group_size
         typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / np.sqrt(SKETCH_SIZE))
