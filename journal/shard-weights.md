@@ -33,7 +33,7 @@ P5 cannot hold for them under any rule. The exemption still has a price:
 
 At 256 workers, an exemption above 5% gained nothing without an attack (90.36 and 90.89, against 90.25 and 90.89). So the
 default starts higher and rises faster: a shard keeps twice its excess over 7.5%, and everything from 15%. That exact shape
-was run only on held-out seeds. A run with no attacker is the common case, and an operator who distrusts a large shard can
+was first run on held-out seeds. A run with no attacker is the common case, and an operator who distrusts a large shard can
 give it a smaller size.
 
 ## Scaling the drift gain by the weight
@@ -81,7 +81,7 @@ The first version had one more effect. `flip-update` cost 0.7 more on `mixture` 
 attacker's correction shrank and its flipped update regained the whole bias of its data. A real attacker can drop its
 correction under any rule, so that became an option of the simulated attacks.
 
-Attack strengths on seed 0 under the first version, at 256 workers:
+Attack strengths on seed 0 at 256 workers, under the first version and the quantile limit of cnn-under-attack.md:
 
 | Task, with its accuracy under no attack | Attack | Strength: accuracy |
 |---|---|---|
