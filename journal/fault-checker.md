@@ -221,4 +221,9 @@ Two alarms were the suite's own. The first broken leader, which was to forget th
 had cleared them for the wrong record. And a trial run reported ten lost rounds, because its script failed to stop the servers before it
 read their disks; read after the stop, all were there.
 
+On e402106, 450 faults on one machine and 55 on separate machines violated nothing. Two times at 100 MB were worse than before, each a
+single sample. Cutting off the leader's site one-way added 5.4 s: it interrupted an attempt, the successor led after 2.6 s, and it committed
+4.6 s later. The power loss on all machines added 27.4 s instead of 17.8 s. A leader was elected after 8.4 s, but the first worker had the model
+only after 26 s; the head was round 79, 15 rounds past a snapshot, against 5 before. The download's share of that was not timed.
+
 One limit remains: a worker computes `k` when it starts, so after the shard sizes or the fleet change, it keeps the old one until it restarts.
