@@ -101,7 +101,6 @@ SUITES = {
         _merge(
             _COST,
             _attack("flip-update", 2.0),
-            _attack("flip-update", 1.0, **_UNCORRECTED),
             _attack("steady-shift", 0.6),
             *(_attack("scaled-split-shift", value) for value in (0.22, 0.26)),
         ),

@@ -102,7 +102,8 @@ then removed. Held-out seeds at 256 workers showed what the falling honest trust
 | `long-tail`, no attack: accuracy; worst seed's gap | 90.69; 2.06 | **90.34; 3.58** |
 | `long-tail`, no attack: worst class; honest trust | 69.1; 0.95 | **60.6; 0.81** |
 
-It harms honest workers with unequal shards in every run, and it does not lower the worst attack's cost on `mixture`, which is
+Without it, and with the rest unchanged, `long-tail` reaches 91.06 at an honest trust of 0.98.
+It harms honest workers with unequal shards, and it does not lower the worst attack's cost on `mixture`, which is
 that of `dead-units` (independent-attack.md). This decision used the held-out seeds; it restores the earlier limit and tunes nothing.
 On seed 0, weight decay alone gave the CNN as much as both together. Every configuration that kept the drift gain ended near
 79.5 under its worst attack, so the CNN still misses P5. A lower gain trades that against P6, which `mixture` only just meets.

@@ -291,3 +291,5 @@ With too many units at a time, the shift is too weak for any of them and the att
 attack also wastes its trust after round 200, and selects the least useful units. It was not run on `cnn` or `long-tail`.
 Raising or lowering the quantile, decoy rows and the weighted drift gain, which e402106 removed, were not tried. No defense
 was tried either; candidates are a limit per unit rather than per tensor, and reinitializing inactive units.
+
+The quantile limit was removed after these runs (cnn-under-attack.md). Without it, `dead-units` costs 4.78 points on the held-out seeds.

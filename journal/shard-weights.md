@@ -93,3 +93,8 @@ Attack strengths on seed 0 at 256 workers, under the first version and the quant
 | `cnn`, 82.64 | `flip-update` | 1: 80.28; 2: 80.30; 4: 80.22 |
 | | `scaled-split-shift` | 0.18: 80.06; 0.22: 79.81; 0.26: 79.72 |
 | | `steady-shift` | 0.4: 81.02; 0.6: 80.60 |
+
+## Result
+
+On held-out seeds at 256 workers, `long-tail` went from 90.69 to 91.06, and the defense's cost from 0.52 to 0.15. The largest shards'
+worst attack ends at 87.17, against 87.23 before. On six seeds, the defense gains 0.10 at 64 workers and costs 0.19 at 16.
