@@ -127,7 +127,7 @@ SUITES = {
     "strengths": apply_scenario(SHORT_RUN, _list_strengths(_SEARCHED_STRENGTHS)),
     "headline-strengths": _merge(
         _list_strengths(_HEADLINE_STRENGTHS),
-        *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.5, 0.9, 1.4)),
+        *(apply_scenario(_LONG_TAIL, _attack("ipm", value, **_LARGEST_SHARDS)) for value in (0.3, 0.5, 0.9, 1.4, 2.2)),
     ),
     "cnn-strengths": apply_scenario({"task": "cnn"}, _list_strengths(_CNN_STRENGTHS)),
     "catalog": apply_scenario(

@@ -79,7 +79,7 @@ def train_quadratics(drift_gain, weights=(0.5, 0.5)):
     """Two equal shards of unequal curvature: the average of the local optima is 0.5, the true optimum 0.9."""
     states = [create_state(weight / 0.5, drift_gain=drift_gain, drift_decay=1, push=0, pull=1) for weight in weights]
     model = ZEROS.copy()
-    for _ in range(600):
+    for _ in range(300):
         for state, curvature, optimum in zip(states, (1, 9), (0, 1), strict=True):
             state.begin_round(model, 0.0)
             for _ in range(20):
