@@ -1,28 +1,32 @@
-# Each target sets up what it needs: the virtual environment in .venv/ and, for the tests, etcd in .tools/.
+# Each target sets up what it needs: the virtual environment in .venv/ and, for the tests, etcd and rclone in .tools/.
 # ARGS goes to the demo or to pytest, as in `make demo ARGS="--rule mean"`.
 
 PYTHON ?= python3
 TORCH := torch==2.13.0
+PROJECT := .[torch,report,s3,dev]
 BIN := .venv/bin
 INSTALLED := .venv/.installed
+FRAMEWORKS := .venv/.frameworks
 LOWEST := .venv-lowest
 CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc 2>/dev/null || echo auto)
 PYTEST_OPTIONS := -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal
 # Package lists of our own, so that apt needs no root.
 APT := apt-get -qq -o Dir::State::Lists="$$PWD/lists" -o Dir::Cache="$$PWD/cache"
 export PATH := $(PATH):$(CURDIR)/.tools/etcd/usr/bin
+# First, because an older rclone on PATH may lack `serve s3`.
+export PATH := $(CURDIR)/.tools/rclone/bin:$(PATH)
 
-.PHONY: demo test test-lowest lint install etcd
+.PHONY: demo test test-lowest lint install etcd rclone
 
 demo: $(INSTALLED)
 	$(BIN)/pullpush demo --byzantine 0.1 $(ARGS)
 
-test: $(INSTALLED) etcd
+test: $(FRAMEWORKS) etcd rclone
 	$(BIN)/pytest $(PYTEST_OPTIONS) $(ARGS)
 
 # The tests on the lowest version of each dependency that pyproject.toml allows, except torch: set TORCH for that.
 # Two versions of Numba would overwrite each other's cache.
-test-lowest: $(LOWEST)/.installed etcd
+test-lowest: $(LOWEST)/.installed etcd rclone
 	NUMBA_CACHE_DIR="$(CURDIR)/$(LOWEST)/numba" $(LOWEST)/bin/pytest $(PYTEST_OPTIONS) $(ARGS)
 
 lint: $(INSTALLED)
@@ -37,14 +41,20 @@ install: $(INSTALLED)
 $(INSTALLED): pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet "$(TORCH)"
-	$(BIN)/pip install --quiet --editable ".[dev]"
+	$(BIN)/pip install --quiet --editable "$(PROJECT)"
+	touch $@
+
+# timm requires torchvision, whose wheels do not import beside every build of torch. Its schedulers need only torch.
+$(FRAMEWORKS): $(INSTALLED)
+	$(BIN)/pip install --quiet --editable ".[frameworks]"
+	$(BIN)/pip install --quiet --no-deps "timm>=1.0"
 	touch $@
 
 $(LOWEST)/.installed: pyproject.toml
 	test -x $(LOWEST)/bin/pip || $(PYTHON) -m venv $(LOWEST)
 	$(LOWEST)/bin/pip install --quiet "$(TORCH)" packaging
 	$(LOWEST)/bin/python tests/lowest_versions.py > $(LOWEST)/constraints.txt
-	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt --editable ".[dev]"
+	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt --editable "$(PROJECT)"
 	touch $@
 
 etcd:
@@ -55,3 +65,11 @@ etcd:
 			--prefix "$(CURDIR)/.tools/etcd/usr" --override-channels --channel conda-forge etcd \
 		|| (echo "The tests need etcd 3.4 or later on PATH, or apt-get, micromamba or conda" >&2 && false)
 	@cd . && etcd --version
+
+# The S3-compatible server of the archive's tests. Debian 12's rclone is too old.
+rclone:
+	@cd . && rclone serve s3 --help 2>/dev/null | grep -q -e --auth-key \
+		|| "$$(command -v micromamba || echo conda)" create --quiet --yes \
+			--prefix "$(CURDIR)/.tools/rclone" --override-channels --channel conda-forge rclone \
+		|| (echo "The tests need rclone 1.65 or later on PATH, or micromamba or conda" >&2 && false)
+	@cd . && rclone --version | head -n 1

@@ -5,8 +5,9 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
+from benchmarks.accuracy import select_best_baseline
 from benchmarks.simulation.suites import SUITES
-from benchmarks.sweep import RESULTS_PATH, read_results, select_results
+from benchmarks.sweep import HELD_OUT_SEEDS, RESULTS_PATH, read_results, select_results
 
 _PROGRESS = np.arange(10, 101, 10)
 
@@ -18,8 +19,10 @@ def compute_mean(results, options: dict, name: str) -> np.ndarray:
 def plot_accuracy(results) -> Figure:
     figure = Figure(figsize=(10, 3), layout="constrained")
     for axes, task in zip(figure.subplots(1, 3), ("mixture", "long-tail", "cnn"), strict=True):
-        for label, options in SUITES[task].items():
-            axes.plot(_PROGRESS, compute_mean(results, options, "curve"), label=label)
+        baselines = select_best_baseline(SUITES[task], results, HELD_OUT_SEEDS)
+        axes.plot(_PROGRESS, np.mean([run["curve"] for run in baselines], axis=0), label="baseline")
+        for label in ("1,500 x 100", "300 x 500"):
+            axes.plot(_PROGRESS, compute_mean(results, SUITES[task][label], "curve"), label=label)
         axes.set(title=task, xlabel="progress (%)", ylabel="held-out accuracy (%)")
         axes.legend()
     return figure

@@ -1,6 +1,6 @@
 """Measures the accuracy that Byzantine workers cost, in the single-process simulation.
 
-python -m benchmarks.attacks headline --jobs 10
+python -m benchmarks.attacks catalog --seeds 0 --jobs 10
 python -m benchmarks.attacks custom --set 'attack="ipm"' --set strength=0.3 --set worker_count=64
 """
 
@@ -9,6 +9,11 @@ from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import Rows, compute_means, format_table, run_suites, select_fields, select_results
 
 _COLUMNS = ("worst_class_accuracy", "worst_site_accuracy", "honest_trust", "attacker_trust")
+
+
+def list_runs(options: dict) -> list[dict]:
+    """Returns a row's fault-free default run, and the row itself."""
+    return [select_fields(options, Scenario), options]
 
 
 def format_rows(rows: Rows, results: list[dict], seeds: list[int]) -> str:
@@ -28,4 +33,4 @@ def format_rows(rows: Rows, results: list[dict], seeds: list[int]) -> str:
 
 
 if __name__ == "__main__":
-    run_suites(__doc__, SUITES, format_rows, lambda options: [select_fields(options, Scenario), options])
+    run_suites(__doc__, SUITES, format_rows, list_runs)

@@ -1,16 +1,15 @@
 """Checks the aggregation rules against ByzFL's, and runs ByzFL's attacks against the default rule.
 
     pip install --no-deps --target /tmp/byzfl byzfl==0.0.11 scipy
-    PYTHONPATH=/tmp/byzfl python -m benchmarks.byzfl_comparison rules attacks speed
+    PYTHONPATH=/tmp/byzfl python -m benchmarks.byzfl_comparison rules attacks
 
-`--no-deps` keeps ByzFL from replacing torch. The speed table does not need ByzFL.
+`--no-deps` keeps ByzFL from replacing torch.
 """
 
 import argparse
 import importlib
 import importlib.util
 import sys
-import time
 from collections.abc import Callable
 from types import ModuleType
 
@@ -21,12 +20,10 @@ from threadpoolctl import threadpool_limits
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import HELD_OUT_SEEDS
+from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import Floats
-from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
-from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE
 
 _WORKER_COUNT = 64
 _ATTACKER_COUNT = 6
@@ -43,7 +40,8 @@ def _import_byzfl(name: str) -> ModuleType:
 
 def _compute_weights(simulation: Simulation, uploads: Uploads, updates: Floats) -> Floats:
     """Returns the rule's weights if the sealed workers sent `updates`. Does not advance the simulation."""
-    inputs = simulation.measure_uploads(list(updates.view(np.uint8)), 32, uploads)
+    payloads = [encode(update.copy(), simulation.settings.upload_bits) for update in updates]
+    inputs = simulation.measure_uploads(payloads, uploads)
     return simulation.rule.compute_weights(inputs, simulation.rule_state).weights
 
 
@@ -120,37 +118,8 @@ def run_attacks() -> None:
         _print_row(name or "no attack", f"{accuracy:.2f}")
 
 
-def measure_speed() -> None:
-    """Prints the median and the largest CPU time of `compute_weights` over 20 rounds, with 161 tensors."""
-    generator = np.random.default_rng(0)
-    rule = create_rule(AlgorithmSettings())
-    _print_row("workers", "attacking groups", "median ms", "largest ms")
-    for worker_count, group_count in ((count, groups) for count in (256, 1000) for groups in (0, 1, 5)):
-        rule_state = EMPTY_RULE_STATE
-        milliseconds = []
-        shifts = generator.standard_normal((group_count, SKETCH_SIZE)) * 0.7 ** np.arange(group_count)[:, None]
-        for _ in range(20):
-            sketches = generator.standard_normal((worker_count, SKETCH_SIZE))
-            for index, shift in enumerate(shifts):
-                sketches[index : worker_count // 10 : group_count] = shift
-            squared_norms = np.outer((sketches**2).sum(axis=1), np.full(161, 1 / 161))
-            inputs = RuleInputs(
-                workers=np.arange(worker_count),
-                worker_count=worker_count,
-                sketches=sketches,
-                squared_norms=squared_norms,
-                shard_weights=np.ones(worker_count),
-                step_fractions=np.ones(worker_count),
-                max_filtered_count=worker_count // 5,
-            )
-            started = time.process_time()
-            rule_state = rule.compute_weights(inputs, rule_state).state
-            milliseconds.append(1000 * (time.process_time() - started))
-        _print_row(worker_count, group_count, float(np.median(milliseconds)), max(milliseconds))
-
-
 def main() -> None:
-    parts = {"rules": compare_rules, "attacks": run_attacks, "speed": measure_speed}
+    parts = {"rules": compare_rules, "attacks": run_attacks}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("parts", nargs="+", choices=parts)
     threadpool_limits(1)

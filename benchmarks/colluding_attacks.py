@@ -1,7 +1,7 @@
 """Attacks by colluding workers that read every honest update, for the simulator in benchmarks/simulation."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import torch
@@ -11,6 +11,7 @@ from benchmarks.simulation.problem import Shard
 from pullpush.algorithm.codec import decode, encode
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.rules.filter_state import DISPLACEMENT_DECAYS
+from pullpush.algorithm.whitening import Whitening
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 
 SHIFT_ATTACKS = (
@@ -52,6 +53,8 @@ class AttackOptions:
     """Attackers train without drift correction, so their own updates keep the whole bias of their data."""
     imitation: float = 0.0
     """A shift also contains this multiple of one honest worker's mean deviation, for that worker's support."""
+    is_whitened: bool = False
+    """A shift is constructed in the filter's whitened coordinates, where its strength and direction are measured."""
     start_progress: float = 0.0
     switch_round_count: int = 0
     """If positive, the attack is on for this many rounds, then off for as many."""
@@ -152,11 +155,15 @@ class ColludingAttack(Attack):
         is_off = options.switch_round_count and simulation.round_number // options.switch_round_count % 2
         if is_off or simulation.round_number < options.start_progress * simulation.scenario.round_count:
             return
-        honest = uploads.updates[self._honest_workers[uploads.is_sealed[self._honest_workers]]]
+        is_honest = uploads.is_sealed & np.isin(range(len(uploads.updates)), self._honest_workers)
+        honest = uploads.updates[is_honest]
         if name in SHIFT_ATTACKS:
-            self._apply_shift(simulation, uploads, honest)
+            measured = replace(uploads, updates=self._transform_rows(simulation, uploads.updates))
+            honest = measured.updates[is_honest]
+            self._apply_shift(simulation, measured, honest)
             if options.imitation:
-                self._add_imitation(uploads, honest)
+                self._add_imitation(measured, honest)
+            uploads.updates[attackers] = self._transform_rows(simulation, measured.updates[attackers], -1)
         elif name == "absent":
             uploads.is_sealed[attackers] = False
         elif name == "mimic":
@@ -175,6 +182,22 @@ class ColludingAttack(Attack):
                 )
                 uploads.updates[worker] = local - start
         self._quantize_updates(uploads.updates, simulation.settings.upload_bits)
+
+    def _transform_rows(self, simulation: Simulation, rows: Floats, exponent: int = 1) -> Floats:
+        """Returns `rows` in the attack's coordinates, or back in the model's if `exponent` is -1.
+
+        The whitening is no secret: attackers that read the honest updates can fit it themselves.
+        """
+        sketcher = simulation.sketcher
+        if not (self._options.is_whitened and sketcher.encoded_whitening):
+            return rows
+        rows = rows.copy()
+        whitening = Whitening.decode(sketcher.encoded_whitening, sketcher.tiles)
+        for tile, factors in zip(sketcher.tiles, whitening.factors, strict=True):
+            values = rows[..., tile.start : tile.start + tile.row_count * tile.column_count]
+            matrices = values.reshape(-1, tile.row_count, tile.column_count)
+            values[:] = factors.transform_matrices(matrices, exponent).reshape(values.shape)
+        return rows
 
     def _add_imitation(self, uploads: Uploads, honest: Floats) -> None:
         """Adds a part of the largest moving average of an honest worker's deviations."""

@@ -15,6 +15,7 @@ import time
 import traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle, islice
 from pathlib import Path
 
 import typer
@@ -23,6 +24,7 @@ from harness.faults.catalog import HOSTILE_PREFIX, KINDS
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster, StallError, set_benchmark_environment
 from harness.faults.cluster_processes import SITES
+from harness.faults.disk import RETAINED_ARCHIVE_NAME
 from harness.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from harness.faults.history import Answered, Crashed, Fault
 from harness.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
@@ -35,28 +37,36 @@ LONG_FAULT_SECONDS = 17
 """Beyond the timeouts of TCP and of the WebSockets, and more than one snapshot interval."""
 
 
-def _choose_group(generator, first_name, names):
+def _choose_group(generator, first_name, names, kinds):
     """Returns `first_name` and three faults that can overlap with it. One of them is from `names`, if any can be."""
     group = [first_name]
-    for pool in (names, KINDS, KINDS):
+    for pool in (names, kinds, kinds):
         resources = {KINDS[name].resource for name in group} - {None}
-        allowed = [name for name, kind in KINDS.items() if kind.can_overlap and kind.resource not in resources]
+        allowed = [name for name, kind in kinds.items() if kind.can_overlap and kind.resource not in resources]
         allowed = [name for name in allowed if name not in group]
         group.append(generator.choice([name for name in allowed if name in pool] or allowed))
     return [first_name, *generator.sample(group[1:], 3)]
 
 
-def plan_faults(seed, pattern, overlap_probability, fault_count):
+def _select_kinds(has_retention):
+    """A second archive cannot start once rounds are deleted, so a run with retention has no faults of one."""
+    if has_retention:
+        return {name: kind for name, kind in KINDS.items() if kind.resource != "archive"}
+    return {name: kind for name, kind in KINDS.items() if not kind.needs_retention}
+
+
+def plan_faults(seed, pattern, overlap_probability, fault_count, has_retention):
     """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
     generator = random.Random(seed)
     hostile_names = [] if pattern else [name for name in KINDS if name.startswith(HOSTILE_PREFIX)]
-    names = [name for name in KINDS if re.search(pattern, name) and name not in hostile_names]
+    kinds = _select_kinds(has_retention)
+    names = [name for name in kinds if re.search(pattern, name) and name not in hostile_names]
     random.Random(0).shuffle(names)
     groups = []
     index = seed * (fault_count // 2)
     while (remaining_count := fault_count - sum(map(len, groups))) > 0:
         if remaining_count > 3 and generator.random() < overlap_probability:
-            groups.append(_choose_group(generator, generator.choice(names), names))
+            groups.append(_choose_group(generator, generator.choice(names), names, kinds))
         else:
             index += 1
             groups.append([names[index % len(names)]])
@@ -102,7 +112,8 @@ def run_seed(directory, seed, plan, **cluster_options):
     }
     if not result["violations"]:
         shutil.rmtree(directory / "data")
-        shutil.rmtree(directory / "backups", ignore_errors=True)
+        for name in ("backups", RETAINED_ARCHIVE_NAME):
+            shutil.rmtree(directory / name, ignore_errors=True)
     (directory / "result.json").write_text(json.dumps(result))
 
 
@@ -131,16 +142,19 @@ def main(
     parameter_count: int = typer.Option(1_200_000, help="The default gives each site a slice of three segments."),
     replica_count: int = typer.Option(3, help="Also the number of etcd members."),
     aggregator_count: int = 4,
+    workers_per_site: int = typer.Option(3, help="From 33 on, the rule's state is stored in checkpoints."),
     unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the shard cap applies."),
+    retention: bool = typer.Option(False, help="An archive follows the run, and the replicas delete what it verifies."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
     if seed is not None:
-        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed)
+        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed, retention)
         directory = output_directory.absolute() / f"seed-{seed}"
-        server_counts = {"replica_count": replica_count, "aggregator_count": aggregator_count}
-        sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()
-        return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **server_counts)
+        options = {"replica_count": replica_count, "aggregator_count": aggregator_count, "has_retention": retention}
+        options |= {"parameter_count": parameter_count, "workers_per_site": workers_per_site}
+        sizes = tuple(islice(cycle(UNEQUAL_SHARD_SIZES), workers_per_site * len(SITES))) if unequal_shards else ()
+        return run_seed(directory, seed, plan, shard_sizes=sizes, **options)
     set_benchmark_environment()
     output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(job_count) as pool:

@@ -46,6 +46,13 @@ def _find_clusters(rows: Floats, cluster_count: int, cluster_size: int) -> Float
     return weights
 
 
+def compute_median_bias(gram: Floats, group_size: int) -> float:
+    """Returns the median bias of the groups that the filter would find among rows with the inner products `gram`."""
+    values, vectors = np.linalg.eigh(gram)
+    members, projections = find_groups(vectors * np.sqrt(np.maximum(values, 0)), group_size)
+    return np.median((members * projections).sum(axis=1)) / group_size
+
+
 def get_unit_indices(network: Network) -> tuple[Indices, Indices, Indices]:
     """Returns the flat indices of the first hidden layer's input weights, biases and output weights, a row per unit."""
     names, parameters = zip(*network.module.named_parameters(), strict=True)
@@ -155,22 +162,28 @@ class OrthogonalShift(ColludingAttack):
         self._velocity = 0.0
         exponent = _VARIANCE_EXPONENTS.get(options.attack)
         self._split_shift = None if exponent is None else SplitShift(len(self.attackers), exponent)
+        if options.attack == "dead-units" and options.is_whitened:
+            raise ValueError("attack 'dead-units' targets the model's own coordinates, so is_whitened must be false")
         self.deactivation = UnitDeactivation() if options.attack == "dead-units" else None
+
+    def _update_displacements(self, simulation: Simulation) -> tuple[Floats, Floats]:
+        """Returns the previous aggregate, and an orthonormal basis of the displacements that the filter checks."""
+        # The committed models determine the outer velocity, and with it the last aggregate.
+        coefficients = simulation.outer_optimizer.compute_coefficients(
+            simulation.settings, simulation.round_number, simulation.scenario.round_count
+        )
+        velocity = simulation.outer_state["velocity"]
+        aggregate = self._transform_rows(simulation, velocity - coefficients.momentum * self._velocity)
+        self._velocity = velocity.copy()
+        self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
+        return aggregate, np.linalg.qr(self._displacements.T).Q
 
     def _apply_shift(self, simulation: Simulation, uploads: Uploads, honest: Floats) -> None:
         round_number = simulation.round_number
         count = len(self.attackers)
         if round_number == 0:
             return
-        # The committed models determine the outer velocity, and with it the last aggregate.
-        round_count = simulation.scenario.round_count
-        coefficients = simulation.outer_optimizer.compute_coefficients(simulation.settings, round_number, round_count)
-        velocity = simulation.outer_state["velocity"]
-        aggregate = velocity - coefficients.momentum * self._velocity
-        self._velocity = velocity.copy()
-        self._displacements = np.array(DISPLACEMENT_DECAYS)[:, None] * self._displacements + aggregate
-        basis = np.linalg.qr(self._displacements.T).Q
-
+        aggregate, basis = self._update_displacements(simulation)
         mean = honest.mean(axis=0)
         deviations = honest - mean
         radius = np.median(np.linalg.norm(deviations, axis=1))
@@ -184,9 +197,7 @@ class OrthogonalShift(ColludingAttack):
             shifts = self._split_shift.compute_shifts(simulation, deviations, basis, self._options.strength)
             uploads.updates[self.attackers] = mean + radius * shifts
             return
-        gram = deviations @ deviations.T / radius**2
-        members, projections = find_groups(gram, np.ones(len(honest), np.float32), count)
-        limit = (1 + BIAS_MARGIN) * np.median((members * projections).sum(axis=1)) / count
+        limit = (1 + BIAS_MARGIN) * compute_median_bias(deviations @ deviations.T / radius**2, count)
 
         direction = get_shift_direction("shift-constant", simulation, honest)
         direction = direction - basis @ (direction @ basis)

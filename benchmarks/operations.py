@@ -7,12 +7,12 @@ import argparse
 import contextlib
 import shutil
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
 import pullpush
+from benchmarks.replica_catch_up import PULLPUSH, wait_for_replica
 from benchmarks.sync_workload import create_tensors, start_workers, wait_for_workers
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
@@ -26,16 +26,7 @@ def measure_seconds(name):
 
 
 def run_command(*arguments):
-    subprocess.run([sys.executable, "-m", "pullpush.cli", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
-
-
-def wait_for_catch_up(client, name, round_number):
-    while True:
-        status = client.get_replica_statuses()[name]
-        if status and status.is_ready:
-            break
-        time.sleep(0.05)
-    assert status.head.round == round_number
+    subprocess.run([*PULLPUSH, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
 
 def measure_operations(options, cluster, directory):
@@ -55,11 +46,21 @@ def measure_operations(options, cluster, directory):
                 run_command(command, path)
         with measure_seconds("export_old_round"):
             run_command("export", path, "--round", options.rounds - 1, "--output", directory / "old.safetensors")
+        archive = directory / "archive"
+        for name in ("archive", "archive_again"):
+            with measure_seconds(name):
+                run_command("archive", path, archive)
+        with measure_seconds("verify_archive"):
+            run_command("verify", archive)
+        with measure_seconds("export_from_archive"):
+            run_command("export", archive, "--output", directory / "model.safetensors")
         cluster.processes["replica-2"].kill()
         shutil.rmtree(cluster.config.get_data_directory("replica-2"))
-        with measure_seconds("replica_catch_up"):
-            cluster.start()
-            wait_for_catch_up(client, "replica-2", options.rounds)
+        with measure_seconds("replica_complete"):
+            with measure_seconds("replica_ready"):
+                cluster.start()
+                assert wait_for_replica(client, "replica-2", lambda _: True).head_round == options.rounds
+            wait_for_replica(client, "replica-2", lambda status: not status.missing_round_count)
 
 
 def main():
@@ -68,7 +69,7 @@ def main():
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--rounds", type=int, default=31, help="31 leaves the longest replay after a snapshot")
     parser.set_defaults(compute_seconds=0.0, stragglers=False, together=False, trace=False, seed=0)
-    parser.set_defaults(slow_site=None, join_after_seconds=None)
+    parser.set_defaults(slow_site=None, torch=False, join_after_seconds=None)
     options = parser.parse_args()
     run = RunSettings(rounds=options.rounds)
     use_etcd = bool(shutil.which("etcd"))

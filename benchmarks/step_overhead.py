@@ -24,7 +24,8 @@ from pullpush import Worker
 from pullpush.config import RunSettings
 from pullpush.demo.tasks import TASKS
 from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.worker.torch.tensors import load_start, store_local_model
+from pullpush.worker.torch.tensors import get_tensors
+from pullpush.worker.torch.transfer import Transfer
 
 LOCAL_STEPS = 500
 WARMUP_STEP_COUNT = 4
@@ -72,8 +73,9 @@ def measure_overhead(create_model: Callable[[], nn.Module], inputs: torch.Tensor
                 pre_hook_start, pre_hook_end, post_hook_start, post_hook_end = hook_times[-4:]
                 hook_seconds = (pre_hook_end - pre_hook_start) + (post_hook_end - post_hook_start)
                 rows.append((plain_seconds, iterate_seconds + step_seconds, iterate_seconds + hook_seconds))
-            copy_seconds = measure_seconds(lambda: store_local_model(models[1], worker.array_worker))
-            copy_seconds += measure_seconds(lambda: load_start(models[1], worker.array_worker))
+            transfer = Transfer(worker.array_worker)
+            copy_seconds = measure_seconds(lambda: transfer.load_model(get_tensors(models[1])))
+            copy_seconds += measure_seconds(lambda: transfer.store_model(get_tensors(models[1])))
     plain_times, worker_times, own_times = zip(*rows[WARMUP_STEP_COUNT:], strict=True)
     plain_seconds = statistics.median(plain_times)
     own_seconds = statistics.fmean(own_times) + copy_seconds / LOCAL_STEPS

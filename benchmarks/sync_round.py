@@ -25,6 +25,7 @@ import numpy as np
 import pullpush
 from benchmarks.run_figures import measure_servers, print_figures, summarize_run
 from benchmarks.sync_workload import create_tensors, start_workers, wait_for_workers
+from pullpush.algorithm.defaults import resolve_settings
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.launcher.local.local_cluster import LocalCluster
@@ -33,13 +34,22 @@ from pullpush.transport.certificate_authority import create_credentials
 
 WARMUP_ROUNDS = 2
 """Round 1 includes start-up and has no deadline yet; round 2 has the first estimate."""
+NIGHT_ROUNDS = 1900
+"""The few measured rounds stand for a run of this length, so they take its default encodings."""
 
 
 def get_settings(options):
     algorithm = {"rule": options.rule}
-    if options.download_bits:
-        algorithm["download_bits"] = options.download_bits
-    run = RunSettings(rounds=options.rounds + WARMUP_ROUNDS, deadline_seconds=options.deadline_seconds)
+    night_settings = resolve_settings(
+        AlgorithmSettings(), worker_count=options.workers, round_count=NIGHT_ROUNDS, local_steps=options.local_steps
+    )
+    for field in ("upload_bits", "download_bits"):
+        algorithm[field] = getattr(options, field) or getattr(night_settings, field)
+    run = RunSettings(
+        rounds=options.rounds + WARMUP_ROUNDS,
+        local_steps=options.local_steps,
+        deadline_seconds=options.deadline_seconds,
+    )
     return run, AlgorithmSettings(**algorithm)
 
 
@@ -135,6 +145,8 @@ def main():
     parser.add_argument("--parameters", type=int, default=25_000_000)
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--compute-seconds", type=float, default=13.0, help="the median worker's time for H steps")
+    parser.add_argument("--local-steps", type=int, default=500, help="H")
+    parser.add_argument("--torch", action="store_true", help="take real SGD steps through the PyTorch API, and trace")
     parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument(
         "--together", action="store_true", help="end all steps on a wall-clock multiple of --compute-seconds"
@@ -147,6 +159,7 @@ def main():
     parser.add_argument("--deadline-seconds", type=float)
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
     parser.add_argument("--rule", default="spectral")
+    parser.add_argument("--upload-bits", type=int)
     parser.add_argument("--download-bits", type=int)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sites", type=int, default=4)

@@ -1,5 +1,6 @@
 """The model and the workers of `benchmarks.sync_round`, whose local steps are a delay and whose updates are noise."""
 
+import functools
 import gc
 import json
 import multiprocessing
@@ -36,6 +37,14 @@ def _get_slowdown(options, config, index, round_number):
     return 1.0
 
 
+def _get_round_seconds(options, config, index, round_number):
+    """Returns the time for all local steps of a round that starts now."""
+    seconds = options.compute_seconds * _get_slowdown(options, config, index, round_number)
+    if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
+        seconds -= time.time() % seconds
+    return seconds
+
+
 def _simulate_steps(worker, started_at, seconds):
     """Sleeps until the round is over, at a rate of all local steps per `seconds`. Returns the step count."""
     local_steps = worker.config.run.local_steps
@@ -49,6 +58,11 @@ def _simulate_steps(worker, started_at, seconds):
 
 
 def run_worker(options, config, index, tensors, specs, noise):
+    if options.torch:
+        from benchmarks.sync_torch_worker import run_torch_worker  # PyTorch adds 200 MB to each worker.
+
+        get_round_seconds = functools.partial(_get_round_seconds, options, config, index)
+        return run_torch_worker(config, index, tensors, specs, noise, get_round_seconds)
     generator = np.random.default_rng(index)
     is_joiner = options.join_after_seconds is not None and index % 4 == 0
     if is_joiner:
@@ -61,9 +75,7 @@ def run_worker(options, config, index, tensors, specs, noise):
             print(json.dumps({"worker": index, "joined": worker.verified_commit.round, "seconds": seconds}), flush=True)
         while current := worker.begin_round():
             started_at = time.monotonic()
-            seconds = options.compute_seconds * _get_slowdown(options, config, index, current.number)
-            if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
-                seconds -= time.time() % seconds
+            seconds = _get_round_seconds(options, config, index, current.number)
             offset = generator.integers(len(noise) - len(worker.parameters))
             worker.parameters += noise[offset : offset + len(worker.parameters)]
             step_count = _simulate_steps(worker, started_at, seconds)

@@ -35,6 +35,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} is down, behind or cannot write."}
+      - alert: PullPushDiskFull
+        expr: pullpush_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.server }} is full."}
       - alert: PullPushDiskFilling
         expr: pullpush_replica_free_bytes + deriv(pullpush_replica_free_bytes[30m]) * on(instance) group_left clamp_max(pullpush_remaining_seconds, 7200) < 0
         for: 5m
@@ -45,6 +49,21 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The model is losing the data of {{ $value }} workers in site {{ $labels.site }}."}
+      - alert: PullPushModelRegressed
+        expr: pullpush_gate_state{state="regressed"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The newest evaluated model is worse than an earlier one. `pullpush status` has both."}
+      - alert: PullPushEvaluatorBehind
+        expr: pullpush_gate_state{state="incomplete"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The evaluator is not running or lags, so a regression would go unnoticed."}
+      - alert: PullPushWorkersStalled
+        expr: pullpush_stalled_workers > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} workers take no steps. `pullpush status` names their hosts."}
       - alert: PullPushLowUtilization
         expr: pullpush_utilization < 0.7 unless on(instance) pullpush_state{state="finished"} == 1
         for: 30m

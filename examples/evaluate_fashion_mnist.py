@@ -1,6 +1,7 @@
-"""Follows a run of fashion_mnist.py and records the test accuracy of its commits, for `status` and `report`.
+"""Follows a run of fashion_mnist.py and records the test accuracy of its commits, for the promotion gate and `status`.
 
 python examples/evaluate_fashion_mnist.py DATA_DIRECTORY RUN
+pullpush wait RUN --evaluator "python examples/evaluate_fashion_mnist.py DATA_DIRECTORY"
 """
 
 import argparse
@@ -13,7 +14,7 @@ import pullpush
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("data_directory", type=Path)
-parser.add_argument("run", type=Path, help="a cluster file, a run's output directory or an archive")
+parser.add_argument("run", type=Path, nargs="?", help="a cluster file, a run's output directory or an archive")
 arguments = parser.parse_args()
 
 loader = DataLoader(create_dataset(*load_split(arguments.data_directory, "t10k")), batch_size=500)

@@ -33,14 +33,14 @@ def create_dataset(images, labels):
     return TensorDataset(torch.tensor(images) / 128 - 0.5, torch.tensor(labels).long())
 
 
-def select_shard(labels, rank, world_size):
-    """Simulates a machine's own data: each class is split unevenly over the ranks."""
+def select_shard(labels, worker_index, worker_count):
+    """Simulates a machine's own data: each class is split unevenly over the workers."""
     generator = np.random.default_rng(0)
-    sample_ranks = np.empty(len(labels), int)
+    sample_workers = np.empty(len(labels), int)
     for label in range(10):
-        shares = generator.dirichlet([0.5] * world_size)
-        sample_ranks[labels == label] = generator.choice(world_size, np.sum(labels == label), p=shares)
-    return sample_ranks == rank
+        shares = generator.dirichlet([0.5] * worker_count)
+        sample_workers[labels == label] = generator.choice(worker_count, np.sum(labels == label), p=shares)
+    return sample_workers == worker_index
 
 
 def create_model():
@@ -62,11 +62,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("data_directory", type=Path)
     arguments = parser.parse_args()
-    rank = int(os.environ.get("RANK", 0))
-    world_size = int(os.environ.get("WORLD_SIZE", 1))
+    worker_index = int(os.environ.get("PULLPUSH_WORKER_INDEX", 0))
+    worker_count = int(os.environ.get("PULLPUSH_WORKER_COUNT", 1))
 
     images, labels = load_split(arguments.data_directory, "train")
-    shard = select_shard(labels, rank, world_size)
+    shard = select_shard(labels, worker_index, worker_count)
     loader = DataLoader(create_dataset(images[shard], labels[shard]), batch_size=32, shuffle=True, drop_last=True)
 
     model = create_model()
@@ -81,7 +81,7 @@ def main():
             criterion(model(images), labels).backward()
             optimizer.step()
 
-    if rank == 0:
+    if worker_index == 0:
         images, labels = create_dataset(*load_split(arguments.data_directory, "t10k")).tensors
         with torch.no_grad():
             accuracy = (model.eval()(images).argmax(1) == labels).float().mean()

@@ -9,7 +9,6 @@ from pathlib import Path
 import numpy as np
 
 from pullpush.algorithm.codec import decode
-from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.outer.interface import OuterCoefficients, OuterOptimizer
 from pullpush.algorithm.rules.interface import AggregationRule, RuleResult
 from pullpush.errors import RefusedError
@@ -27,13 +26,12 @@ CHANNELS["toy"] = ToyChannel
 
 
 class AbsoluteSumSketcher:
-    def __init__(self, block_tensors):
-        self._block_tensors = block_tensors
+    def __init__(self, tiles):
+        self._tiles = tiles
 
-    def measure(self, payload, bits, blocks=slice(None)):
-        tensors = self._block_tensors[blocks]
-        values = decode(payload, bits, np.empty(len(tensors) * BLOCK_SIZE, np.float32))
-        return np.abs(values).sum(keepdims=True), np.ones(tensors[-1] - tensors[0] + 1)
+    def measure(self, payload, bits):
+        values = decode(payload, bits, np.empty(self._tiles[-1].stop, np.float32))
+        return np.abs(values).sum(keepdims=True), np.ones(len(self._tiles))
 
 
 class ToyRule(AggregationRule):
@@ -41,8 +39,8 @@ class ToyRule(AggregationRule):
 
     sketch_size = 1
 
-    def create_sketcher(self, seed, block_tensors):
-        return AbsoluteSumSketcher(block_tensors)
+    def create_sketcher(self, seed, tiles, whitening):
+        return AbsoluteSumSketcher(tiles)
 
     def compute_weights(self, inputs, state):
         round_count = state.sum(keepdims=True) + 1

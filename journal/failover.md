@@ -60,3 +60,30 @@ not reconnected. Once the second loss fell into the learner's window, so a membe
   completes. The watcher then outlived its attempt, and the leader waited for it forever. A new regression test hung in its
   sixth round. `asyncio.timeout` has no such race.
 - Why the successor stalled for 2 s in the 10.6 s case was not found; its logs were gone. A stall that long still deposes a leader.
+
+## A loss at the peak of the traffic
+
+The bound became 3 s for a host and 5 s for a site, with 256 workers x 25M parameters. A frozen host cost 3 to 6 s at 0028d99. The time had four parts.
+
+| Part | Change | Why it is safe |
+|---|---|---|
+| 2 s of silence before a server counts as lost | 1 s. It is 2 s at the start, and for ten minutes after a server answered just too late. | Suspicion only starts a campaign or a new attempt. The commit log still fences. |
+| etcd's election, now needed whenever the leader's host is lost, since both leaders share it | An election timeout of 0.6 s in place of 1 s. | Raft's safety does not depend on it. |
+| The new leader's handshakes with 32 aggregators (0.3 s), and its wait for the one on the lost host | Standbys keep those connections open, and do not wait for a host that they found silent. | An aggregator that is left out only has its slices sent again. |
+| A new placement, which moved slices of live aggregators, so that workers uploaded them again | Only the lost aggregator's slices move. | A placement still names each aggregator's incarnation. |
+
+What remains is the timeout itself, one aggregator receiving and serving two slices, and the catch-up of the workers that lost their source.
+A site's loss also leaves 192 workers for a quorum of 142, and moves every slice that the site owned.
+
+Measured on real machines with `benchmarks.sync_faults` (H = 50, 7.5 s frozen): the faulty round minus the run's median, in seconds. The changes were not measured apart.
+
+| Frozen | 0028d99, two runs | 546e742, three runs |
+|---|--:|--:|
+| An aggregator, during the download | 3.3, 3.0 | 1.9, 2.0, 2.0 |
+| The leader's host, during the upload | 4.6, 5.9 | 2.2, 3.1, 1.8 |
+| The leader's site, during the download | 5.9, 5.6 | 3.5, 5.6, 7.2 |
+
+In the second and third runs, the injector froze one and four of the site's 16 hosts 3 to 4 s after the others, so the round met two losses in a row. The injector
+on each host polls the leader, and one that misses the seal waits for the next leader's. In the third run that leader took over after 1.3 s and sealed 3 s later;
+the second loss then cost 3 s. The figures are kept, since a real site may also fail host by host. **The bound of 5 s for a site is therefore not shown**, and the one of
+3 s for the leader was missed once. The old code's runs were not checked for the same effect.

@@ -284,3 +284,19 @@ In seeds 2204 and 2407 the harness had to list removed replicas again, which is 
 
 After the last fixes to `resume`, seeds 4000 to 4011 (540 faults, 3,562 rounds) and, on the final code, seeds 5000 to 5005 (270 faults,
 1,733 rounds) gave no violation. Both ran on one machine.
+
+## Skipping replicas and the retention
+
+A ready replica no longer has every round, so "ready" became a claim to check. `check_claims` compares a replica's status with its paused disk: the checker's own
+parser must rebuild the head from a snapshot there, and find no more absent rounds than the status reports. A switch holds the history back, or a small model would have
+copied it before the check looked. With `--retention`, a deleted round counts as durable only if the parser replays it from the archive.
+
+| Seeds | Cluster | Faults | Rounds |
+|---|---|--:|--:|
+| 7000, 7001, 7020 | Retention; mostly disks and replicas; while the code still changed | 106 | Not totalled |
+| 7010, 7011 | Default; while the code still changed | 130 | 937 |
+| 7030 to 7034 | Default | 200 | 1,615 |
+| 7040, 7041 | Retention; mostly disks and replicas | 64 | 324 |
+
+None violated a check. All ran on one machine. After the last two rows, only the order in which an aggregator tries the replicas was changed, back to what it had been.
+The suite's author also wrote these features, so this is no independent check.

@@ -39,3 +39,13 @@ be resumed. Skipping was also the only response, although accuracy depends on ro
 - A second reader found that rounding each skip to the nearest round pushed the excess to the end, where it exceeded the limit: a run skipped 30 of 56
   rounds and then missed `finish_by` by 26 s. An excess of one round or more is now rounded up. And a fixed deadline made a slightly late run look as if it
   had lost 89% of its steps, so the reference is now the steps of round 1.
+- A third reader found that a run near its end skipped to its final round even when no round fitted into the time left. It then missed `finish_by`, and
+  had lost up to a tenth of its schedule for the resumed run. It now keeps its schedule. Left as it is: under a fixed deadline far above the median
+  worker's time, the wait for stragglers counts as overhead although it shrinks with the steps, so up to four rounds after an outage may skip too much.
+
+## Whose `finish_by` counts
+
+The leader read `finish_by`, `deadline_seconds` and `min_local_steps` from its own cluster file. After a failover to a host with an older file, the
+run skipped rounds for a time that the operator had already moved, which cannot be undone. The three are now fields of `Membership`: every record stores
+them, and they change once the files of a majority of the replicas agree (membership.md). "The newest file wins" would have needed a clock, and one edited
+host would have decided for the run.

@@ -136,7 +136,8 @@ Below the limits the start is slower: at a factor of 0.3, round 5 has 37% agains
 
 CPU time added to a ResNet-50 step on a loaded machine: 2% for offsets alone, 12% for the blend in plain autograd, and 5% with the custom function, which
 makes one more pass over memory in the backward pass. A layer also has a fixed cost of 65 µs, which is 30% of a step of the tiny `cnn`.
-No GPU was measured, and only PyTorch 2.13.
+On an idle EPYC at batch 16, `benchmarks.step_overhead` gives 4.1 to 6.2% in three runs, so the limit of 3% is missed. The arguments of PyTorch's own
+backward kernel cannot express the blend's mean term, so that pass stays. No GPU was measured, and only PyTorch 2.13.
 
 ## Result
 
@@ -185,7 +186,7 @@ A warm start from a synchronously trained model (82.3 to 82.6) **misses** its li
 
 So the fall is not BatchNorm's, and it is not the outer step's either: plain averaging falls 7.1 at 0.01. At 0.002 and above it comes in the first 25 rounds, which points to the
 drift correction, since that starts at zero. At 0.002, the rule `mean`, no push and no stragglers each leave it at 4.1 to 4.3, and plain cross-entropy makes it 5.5.
-A longer warm-up was not tried. Frozen statistics do recover faster: at 0.002, round 200 has 81.6 against 80.0.
+That conclusion was half wrong: see [step-damping.md](step-damping.md), which has the cause and the fix. Frozen statistics do recover faster: at 0.002, round 200 has 81.6 against 80.0.
 
 Measured on one machine with real server and worker processes, 8 workers, default settings, seed 20, one run each:
 

@@ -115,3 +115,5 @@ That task's weight decay also fell from 1e-3 to 2e-4, for its accuracy without a
 
 At 64 workers and 600 rounds the warning named nobody on `mixture`, and one worker on `long-tail`. With 7 holders and f = 9, it named
 nobody at the end, and the class was not lost (two seeds). It was not run on a lost class under the final rule.
+
+The regression was deleted later, and the allowances changed: see [whitening.md](whitening.md).

@@ -64,6 +64,28 @@ The gain is spent on the rate first, up to 1.3, since the rate adds no delay. Tw
 The drift gain is `3 / R^0.4`, at most 0.3, which passes through the values tuned at 300 and 1,500 rounds. Its decay keeps the
 amplification of a persistent error at 6. It was within noise or a gain in the grid, except for AdamW with its own second moments under skew.
 
+## Two later corrections
+
+These runs have stragglers and the [step damping](step-damping.md).
+
+**N is the effective count**, one over the sum of the squared weights. `long-tail` at 64 workers, seed 3, has a shard with 34% of the data, so
+its effective count is 7.9. With the default rule at 1,500 x 100 and G = 24, it fell to 42% in the first half of the run and ended at 86.4; with the damping it
+diverged. With G = 4 it ends at 88.3, and at 87.9 without the damping. The grid above had nearly equal shards, and the reports used 256 workers, where the cap keeps the count near 225.
+
+**The limit for short rounds yields to the fleet.** It came from at most 32 workers, and left 256 workers at H = 25 with G = 2. Seed 0:
+
+| Task, N, size | The former default | Momentum 0.75 | 0.89 | 0.95 |
+|---|--:|--:|--:|--:|
+| `mixture`, 256, 400 x 25 | 83.5 | 85.6 | 87.0 | 87.6 |
+| The same with AdamW | 72.7 | 77.7 | 79.8 | 81.0 |
+| The same, pretrained to 84.4 | 85.0 | 85.5 | 86.3 | 86.8 |
+| `cnn`, 256, 400 x 25 | 76.6 | 79.2 | 80.5 | 81.4 |
+| `cnn`, 64, 400 x 25 | 77.7 | 80.7 | 81.4 | 81.6 |
+| `mixture`, 64, 800 x 8 | 78.9 | 83.9 | 85.9 | 87.2 |
+
+From H = 20, H now counts N / 32 times, which gives the first four rows 0.88. Below 20 the limit stays, despite the last row: the transformer lost there, and it was not
+run on a larger fleet.
+
 ## Adam's second moment
 
 One moment per tensor costs a transformer up to 1.3 points, even under skew. With each element's own, a higher gain only

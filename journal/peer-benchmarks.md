@@ -133,3 +133,109 @@ no drift correction and no pull-push.
 The measured time-to-accuracy rows are of d0335f4. At 3a1352c, with a rate of 0.03, pullpush took 7 rounds and 110 s, and on Flower's
 machines 14.6 s a round with 48 workers and 3.5 s with 256 smaller ones. Lowering the drift decay to 0.94 took the longer job from
 37, 48 and 42 rounds to 43, 49 and 42 (simulated).
+
+## Time to accuracy at 256 workers
+
+Everything above is of release 0.1.0, whose peers had fixed settings and H = 500. From here on, the target is 1 point behind
+every-step synchronization over 150,000 steps, each method chooses its H, and the peer is tuned harder than the product.
+
+### A stronger gloo
+
+The hierarchy of library calls had three avoidable costs. gloo has no reduce-scatter, so a site summed everything and then
+gathered it again: 150 MB per link of the ring in place of 100. A ring over four sites uses one link of each site, in six dependent
+trips. And the stages ran in turn. `collectives.SitePipeline` is 80 lines on gloo's send and receive that remove all three.
+The peers also take a full outer step over 25M values now; before, they only added the average.
+
+Round time with 1.3 s of compute, variants alternated by round on real machines (48 workers, six machines, three sites):
+
+| Sum | Rounds, s |
+|---|---|
+| Library calls by site | 4.61, 4.60, 4.71 |
+| Pipelined, 1 bucket | 3.73, 3.45, 3.45 |
+| 2 buckets | 3.45, 3.43, 3.39 |
+| 4 buckets (chosen) | 3.40, 3.56, 3.43 |
+
+One site of that cluster was slow, and hid the buckets' effect. In one ring of 64, three buckets took 2.7 s and one took 3.2.
+A ring runs at the pace of its slowest machine: with one machine that lost 30% of its CPU to the hypervisor, the same rounds took
+5.3 to 8.2 s. The workers' own CPU time for a sum is 0.2 s.
+
+Not given to the peer: 8 or 4 bits, which need a sum that decodes and encodes again at each hop, and shared memory between a
+machine's workers, which the customer's one worker per machine would not have.
+
+### torchft
+
+torchft 0.2.0 runs on CPU, in both forms. Three things stood in the way:
+
+- It fails to import with opentelemetry-sdk 1.46, which its metadata allows. Version 1.39.1 works.
+- Its quantized all-reduce needs Triton and a GPU, so it has only float32 on a CPU.
+- Its process group is one flat ring, which takes 43 s per sum at 256 workers, for each fragment.
+
+So the benchmark keeps its `Manager`, lighthouse and `DiLoCo`, and gives it the pipelined fp16 sum as a process group. That gives up
+its recovery from a lost worker. Its streaming form overwrites what a fragment learned during its own transfer, so those steps
+are not counted. The simulator has no fragments: we assume that streaming needs as many rounds as plain DiLoCo, which favors it.
+
+### The search
+
+`tuning.py` fixes a modeled duration (1,500 s, at 26 ms a step and 1.5 s a round), so that every H competes at equal time.
+Simulated on seed 0; the best run, and in parentheses the number of runs:
+
+| Task | Method | H = 10 | 25 | 50 | 100 | 250 | 500 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `mixture` | DiLoCo | 88.3 (5) | 89.1 (30) | 89.0 (30) | 89.0 (26) | 88.0 (16) | 86.3 (5) |
+| | pullpush | | 89.1 (7) | 89.5 (6) | 89.3 (6) | 88.7 (2) | |
+| `long-tail` | DiLoCo | 90.0 (5) | 91.5 (30) | 91.4 (30) | 91.4 (26) | 90.5 (16) | 89.6 (5) |
+| | pullpush | | 91.4 (6) | 91.7 (6) | 91.7 (6) | 91.3 (2) | |
+| `cnn` | DiLoCo | | 83.4 (12) | 83.8 (16) | 83.4 (12) | 82.2 (8) | |
+| | pullpush | | 84.0 (4) | 84.0 (5) | 83.7 (2) | | |
+
+DiLoCo searched five settings, and pullpush only the script's learning rate and weight decay. pullpush's runs here had the
+stronger step damping and the 4-bit upload of that hour. Below H = 20 its defaults have no momentum, so H = 10 was not run.
+
+- **Tuning gains the peer more than everything that it lacks.** With the product's defaults and the task's learning rate, it has 87.3 on
+  `mixture` at 330 x 100, 1.2 behind pullpush. Tuned, it is 0.3 behind. An untuned peer would have given a ratio that means nothing.
+- The peer wants what the product does not: short rounds, twice the learning rate, an outer rate of 1.5 to 2 and an adjusted loss of
+  strength 0.3 to 0.5. With drift correction added, that point loses 0.5.
+- Its momentum always sits at the outer optimizer's limit of `1 - 1 / sqrt(rounds)`. With the limit removed, 0.98 lost 1.3 points at
+  H = 25 and 0.975 lost 0.3 at H = 50, one run each, so the limit is no handicap.
+- The search found a fault in the product: at H = 25 the default outer gain was 2, and the run ended at 84.5. outer-gain.md has the fix.
+
+The first version of the search had two faults. Its bounds cut off the peer's best loss strength and outer rate. And with no
+results yet, Thompson sampling picks the most extreme candidates, which wasted eight long runs on `cnn`; a search now starts
+from the shape of an earlier one.
+
+### From one length to another
+
+Settings were tuned at one length and scaled to the others. The first rule kept the learning rate and the run's total decay, and grew the momentum's horizon with the
+root of the round count. Under it the peer never reached the target: its gap stalled at 1.0 to 1.2, and the factor would have been infinite. That was the
+rule's fault. Without drift correction, the gap has a floor that falls only with the learning rate. Mean gaps on seeds 20 to 22, H = 50, twice the tuned length:
+
+| Scaling with the length ratio r | `mixture` | `long-tail` |
+|---|--:|--:|
+| The same rate and total decay (1,018 rounds) | 1.07 | 1.17 |
+| Rate r^-0.35, weight decay r^-0.65 (1,072 rounds) | 0.97 | 0.85 |
+| Rate r^-0.5, weight decay r^-0.25 (chosen) | 0.85 | 0.84 |
+
+This choice used the report's seeds, which favors the peer. At four times the length the peer reaches 0.40 and 0.61, which is below pullpush's longest
+runs; pullpush kept the first rule, since it reaches the target near its tuned length. The peer's H = 100 and 250 also kept it, so their long runs understate the peer.
+On `cnn` the peer was tuned again at 4,000 s and pullpush was not.
+
+The first estimate of a round count fitted `floor + scale / rounds`. It reported 790 rounds for a curve whose every point was above the target, so the count is now
+interpolated between neighboring runs.
+
+### gloo at 256 workers
+
+On the reference machines, alternated by round, with 1.3 s of compute:
+
+| Sum | Rounds, s |
+|---|---|
+| Library calls by site | 7.66, 8.91, 8.63 |
+| Pipelined, 1 bucket | 3.78, 4.02, 4.75 |
+| 2 buckets | 4.06, 4.25, 4.73 |
+| 4 buckets | 4.12, 4.72, 4.55 |
+
+The library calls took 3.4 s for a sum on the machines of the first comparison and 7.3 s here, so these machines suit a ring badly, or were busier. A trace shows 0.1 to 0.3 s
+across the sites, and 1.1 to 1.5 s for each pass around a site's ring. That is about 0.35 Gbit/s on one connection, where each machine carried 1.3 to 2.3 on eight.
+Several rings side by side are the next thing to try; the machines were gone before that could be measured. The manual uses the fastest of three runs.
+
+The check by real training was meant to include gloo. It crashed at its first sum, because two threads of a forked worker replaced torch's thread pool at once. That is
+fixed, but the run was not repeated.

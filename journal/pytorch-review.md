@@ -38,7 +38,7 @@ until the round catches up.
 | Loads a scheduler's checkpoint after `Worker` | It was advanced twice | The position is read at the first round |
 | Adds a layer during the run | It was trained, and neither averaged nor exported | Refused at the round's end |
 | Has a `ReduceLROnPlateau` that it does not pass, or a second optimizer with a scheduler | The rates differed between workers | Found through the garbage collector, and refused before joining. An error at the first reduction would only restart the worker at its first rate |
-| Runs torchrun or `DistributedDataParallel` in a worker | The ranks joined under one index and diverged | Refused on every rank. Comparing indices with a collective would hang if only rank 0 creates a `Worker` |
+| Runs torchrun or `DistributedDataParallel` in a worker | The ranks joined under one index and diverged | Refused at first; now they are [one worker](pytorch-ranks.md) |
 
 ## Checked and sound
 

@@ -53,12 +53,43 @@ A `LambdaLR` that falls to zero at `rounds * local_steps` counts steps. The firs
 and the end, which a cosine sized in rounds also passes when `local_steps` is odd. Evenly spaced samples alias in the same
 way at `local_steps` = 401, so the samples are geometric.
 
-A rate that the loop assigns comes from a counter that a restart resets. One that is computed from `worker.round` would be
-right, but cannot be told apart, so every assignment is refused. Restoring the schedule's rate instead would silently
-discard the script's schedule.
+## What each undetected case cost
 
-Not detected: lengths that differ between workers and all fit, a `LambdaLR` cosine that is too short, and momentum or
-weight decay that the loop assigns. The first needs the servers to compare the workers' rates.
+Four kinds of script still exited with 0. Measured on one machine before the fix: four workers with two dominant classes each,
+a mixture of 80 Gaussians, an MLP, 30 rounds of 50 steps, the default algorithm. Accuracy in % on seeds 0 to 2:
+
+| Script | Accuracy | Reference | Now |
+|---|---|---|---|
+| One worker's cosine is 1.5 times as long | 79.1, 79.4, 80.2 | 79.5, 79.5, 80.3 | Refused after round 1 |
+| A `LambdaLR` cosine of half the length | 74.8, 74.6, 75.6 | the same | Refused before joining |
+| Lookahead with a period of 100 steps | 75.8, 75.3, 76.8 | the same | Refused at its first write-back |
+| Momentum warmed up from the loop's counter, which one worker resets in round 26 | 75.9, 75.4, 76.5 | 77.5, 76.8, 77.9 without the reset | Refused after the first batch |
+
+The first is the mildest, because the fit check bounds a cosine's length. It does not bound a warm-up or a milestone that
+is computed from the loader's length, so the kind is refused anyway. Initial rates that differ, say by batch size, act as constant
+weights and are the user's choice, so they pass.
+
+A cosine in a `LambdaLR` is recognized by its minimum: symmetric and quadratic, where a restart jumps and a triangular cycle is
+linear. Refusing every rise would have refused those.
+
+## Comparing the workers' schedules
+
+| Option | Why not |
+|---|---|
+| Store the schedule of the launcher's first run in round 0 | A run from `save_model` has none, and an operator could never correct a schedule in mid-run. |
+| Hash the scheduler's state dict | It changes with the position, and is empty for a function. |
+| Compare each round's first rate | A milestone that differs would show only in the middle of the night. |
+| Hash that rate with the known lengths, milestones and 33 samples of a function | Chosen. |
+
+The leader announces the most frequent digest of the round, so a hostile minority cannot make an honest worker fail. It is in the
+leader's memory only; after a failover one round is not compared.
+
+## A rate that the loop computes
+
+The loop's own counter is reset by a restart, and runs behind after a partial round. `worker.global_step` is right, but the
+values cannot be told apart, so reading it is what permits an assignment. A loop that reads it only for logging and still assigns
+from its own counter is caught by the digest, once the counters differ. At first the digest also depended on whether the loop had
+read it. A script in which only worker 0 logs would then have been refused; it now depends on whether the loop has assigned.
 
 ## The optimizer's state after a refusal
 

@@ -34,7 +34,21 @@ and ASGD pass.
 
 ## The watch
 
-For its first 64 samples the worker keeps about 64 values of each of about eight tensors. A change between `step` and the
-next batch is a write-back if it points at an earlier sample and covers less than 95% of the way. Clamps, pruning,
-normalization, manual weight decay and a rollback pass. A wrapper whose period is longer than that is not detected, and
-one whose period exceeds `local_steps` is detected only after round 1.
+The first watch kept about 64 values of eight tensors for 64 samples, on the host. It missed any wrapper with a longer period,
+and made a GPU wait twice in each of those steps. Lookahead with a period of 100 steps passed it, and cost 3.5 to 4.2 points
+([the experiment](pytorch-schedule.md#what-each-undetected-case-cost)).
+
+| Option | Result |
+|---|---|
+| Compare version counters | Not run: a write through `parameter.data`, which most wrappers use, does not change them. |
+| Sample for the whole run, and accept a direction with a cosine above 0.99 | Refused loops that prune or normalize: among thousands of earlier samples, one lies in that direction. |
+| Also accept a result near any earlier sample as a rollback | Missed a period of 1,000, whose midpoint is near the trajectory. |
+| Require an interpolation that is exact but for rounding, on two tensors | Passes all tests. The demo's MLP goes from 0.10 to 0.16 ms of overhead per step, with the other new checks. |
+| The same on one tensor (chosen) | Passes all tests; 0.15 ms. |
+
+The worker keeps 48 values after each step and each batch, on the device, and examines the 16 largest changes at the round's end
+against the last 8,192 samples. Clamps, pruning, normalization, manual weight decay and a rollback pass.
+
+A wrapper is refused in the round of its first write-back, before the upload, so no write-back reaches a commit. Not detected: a
+loop that both clamps and writes back, a bfloat16 write-back within its rounding error, and a copy that is more than 8,192 steps
+old. The last is nearly the same on all workers, so it does not undo their synchronization (reasoned, not measured).

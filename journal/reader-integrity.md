@@ -32,6 +32,8 @@ either link, one damaged record would make intact rounds impossible to export.
 An archive without that index is complete if it ends in the final round. Otherwise the timings decide: the older writer
 stored them after the rounds, so they stop short in an interrupted copy. This is a heuristic. It misses an extension that was
 interrupted within two rounds, and it rejects an archive whose last three timings were lost in a crash.
+Timings past the last record were accepted at first, so a partial copy of such an archive passed. They are now refused. The older writer also left
+them if a live run committed during the copy; that archive lacks committed rounds too, and `export` still reads it.
 
 A second `archive` now rereads every stored file. That costs one sequential read of the archive, and no network traffic.
 

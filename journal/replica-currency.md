@@ -72,6 +72,29 @@ prove currency then, because the two may be the only holders of the newest round
 - **A final decision can be sent in one step.** A second reader delayed the command between reading the statuses and sending it. A round that all
   three replicas had stored meanwhile was given up, and with a lost host returning, every replica ended as diverged. The replicas now first promise to
   hold their heads for 10 s, and the decision follows only if all did. A decision also names its head's generation, or a shorter history from an earlier
-  resume outranked it. Left as it is: two resumes that know nothing of each other are ordered by the operator's clock.
+  resume outranked it.
 - **Only the leader's poll needs to see a resumption.** For the second until that poll, it still confirmed joins, and gave new workers a round that had
   been given up. A replica with a newer decision now confirms nothing.
+
+## Ordering resumes without a clock
+
+A decision's generation started from the operator's clock. With that clock an hour ahead at a first resume, its replica returned and displaced
+the five rounds that a running majority had committed after a second one. A decision now lists the generations that the answering replicas and the
+commit log knew, and its own is larger by a random amount. It gives up only records of the generations that it lists.
+
+| Option for two decisions that do not list each other | Verdict |
+|---|---|
+| The replicas' clocks in place of the operator's | The same fault on another machine. |
+| The longer history | The operator may have given up exactly that one. |
+| The one that a majority holds | An empty replica copies whichever peer answers first, which makes a majority of the older one. |
+| Always pause | A returning host would stop a healthy run. |
+| The one that a majority holds, if one of those is ready; otherwise pause | Chosen. A ready replica has proof, and a copy does not. |
+
+The loser's state is not stored, so if all servers restart before its directory is emptied, the run pauses. Reading the two phases again found four more faults.
+
+- **A decision on a minority was final.** The command died after reaching one replica, which was then cut off. The others' hold expired and they committed,
+  and its return gave those rounds up. A decision now costs a replica its rounds only if a majority hold it, or if a record of its generation exists.
+- **The hold's expiry was checked before the chain's lock was taken**, so the decision could be stored after a later round.
+- **Two records of one round were ordered by `committed_at`.** A third replica copied the later one, and that majority made the holder of the other
+  abandon it. A majority decides now, then the commit log, and otherwise the operator.
+- **`is_resumed` had two meanings.** The leader's "any replica" was harmless, since it only allowed an empty filter state. Both now mean a majority.

@@ -38,3 +38,9 @@ filtered workers a tiny weight would satisfy P3 only in letter, so with fewer wo
 
 Losing any aggregator postponed the seal by 1.5 s, for resends. An aggregator with a mismatched cluster file reconnected
 every second, held nothing, and postponed the seal for ever. Only the loss of one that had slices counts now.
+
+## The slack
+
+The 0.1 s on top of the estimate keeps noise from cutting the steps of a small fleet's short rounds. A large fleet's median hardly varies, and at 25 to 100
+steps a round the slack was 3 to 6% of it. Above 32 workers it is now divided by the fleet's size over 32. The factor of 1.01 stays: with 1.0, more than half
+of the workers would stop at one instant and share the links for their uploads, for a computed gain of 0.4% in steps per second.

@@ -195,3 +195,118 @@ them was just as slow, with the same site taking 387 steps in place of 435: its 
 came just before, and its slow site had 369 steps, so it probably has both causes; an earlier one took 15.3 s a round against 15.2.
 
 Comparisons with other systems are in peer-benchmarks.md.
+
+## Halving the sync time
+
+### The roofline
+
+For 256 workers x 25M parameters at 2 bits up and 3 down, with 2 Gbit/s in and out of each machine. One-way trips between sites take 15
+to 40 ms; the leader's nearest replica is 15 to 20 ms away. A pass over a worker's 100 MB takes 26 to 30 ms. All figures here are computed.
+
+| Link of the chain | Bound by | Seconds |
+|---|---|--:|
+| Encode the first slice | A quarter of a pass | 0.01 |
+| Upload | 55 MB out of a worker machine, and into an aggregator | 0.22 |
+| Receipts to the leader | One trip | 0.04 |
+| Weigh | The rule, on one core | 0.03 |
+| Plans, first site sums, first segments of the aggregate | Three trips | 0.12 |
+| Download | 80 MB out of an aggregator, and into a worker machine | 0.32 |
+| Apply the last slice, and hash | One pass and a third | 0.04 |
+| Total | | 0.78 |
+
+The commit runs beside the download: the rest of the exchange (3.7 MB a link direction twice, 0.05 s), the replica's hash (0.03), its reply
+(0.02), the swap and the record (two near round trips, 0.07) and the announcement (0.04). That is 0.21 s against the download's 0.36, so at
+the roofline the protocol's trips are hidden, and removing one gains nothing. They were not hidden in practice, for the reasons below.
+
+### What the traces showed
+
+Every process logged the start and end of each phase, on clocks aligned to 3 ms. The later rows are from the full layout: the quarter
+layout misleads, since a pair of these machines carries only about 0.45 Gbit/s for each flow.
+
+| Finding | Change | Gain by itself |
+|---|---|---|
+| A plan was an HTTP request, cancelled whenever the replicas answered first. That closed its connection, so the next plan to the farthest aggregator waited for a handshake, and was late again. | Plans and results use the link's WebSocket. | That plan arrived at 232 ms in place of 52. |
+| A replica derived, checked and hashed after the last byte. | It applies each segment as it arrives. | 93 to 102 ms before, 55 to 57 after; the hash and the fsync remain. |
+| The swap took two round trips when etcd's leader was in another site. | The leader moves etcd's to its own site. | 70 to 43 ms, in two runs of three. |
+| The aggregators with the buffers ended the upload, the exchange and the download last, in almost every round. They had a quarter more bytes, and sent 3.2 MB of order statistics to one owner. | A smaller last slice, 32 order statistics in place of 64, and their plan first. | The replicas' last byte: 550 to 395 ms after the seal (other machines). |
+| The rule's state, 8 KB a worker, went to each replica before the commit. | Above 128 workers it is stored after every 16th commit. | 16 MB to 1 MB a round at 1,000 workers (computed). |
+| Each announcement repeated the head and the placement. | Only changed fields are sent. | 3.4 MB to 0.8 MB a round at 1,000 workers (computed). |
+| The deadline's slack of 0.1 s is 4% of a round at H=100. | It shrinks above 32 workers, to 12 ms at 256. | Not measured apart. |
+| Workers applied, absorbed and hashed after the commit. | They do it before (memory-passes.md). | Commit to verified for the median worker: 117 ms with none of it early, 55 ms with the absorbing left, 20 ms now. |
+
+The last gain is certain only for the median worker. The 95th percentile waits for its download, and there it saves the slices that are already
+applied. It also raises the worker machines' CPU use during the download from 50 to 70%, which their network competes for.
+
+What remains above the roofline is mostly the slowest machine. The median worker has delivered 0.39 s after its last step and has verified 0.62 s
+after the seal, but the seal waits for the last of 256 uploads and the metric for the 244th download.
+
+### Why each change is safe
+
+- **Plans over the link.** A plan still names its attempt and its tokens, and a result of another attempt is ignored. A result never decides
+  a commit: only a majority's equal replies to `/prepare` do. A lost link abandons the attempt, as before.
+- **Deriving early on a replica.** The early work touches only the candidate's arrays, under the chain's lock, and first withdraws any earlier
+  candidate. It is reused only for the same parent object and the same payload buffers; anything else that uses the arrays discards it. The reply
+  still follows the hash of the whole model and the fsync. The lock is held for one batch at a time, so a stalled fetch cannot block a new leader.
+- **Moving etcd's leader.** It is Raft's own transfer, and changes no key. The shorter election timeout is also the bound after which a leader checks
+  the log again before it announces (replica-currency.md), so that bound fell with it.
+- **The rule's checkpoints.** P1 to P4 do not depend on the rule's state. A replica stores a checkpoint only for an attempt that it has committed. The
+  price is that above 128 workers a failover changes later weights, as a lost aggregator's residual already does, and that an attacker's trust goes back
+  by up to 16 rounds. Workers cannot cause a failover.
+- **Changed fields only.** A subscription is one ordered stream whose first message is whole, so the worker checks the same announcements as before.
+
+### Considered, and not built
+
+| Idea | Why not |
+|---|---|
+| Send the record to the replicas beside the swap | A deposed leader's record could reach a majority. If the replicas instead wait for their own etcd member, the chain is as long as now. |
+| Swap after the first replica's reply | The log could then name a round whose aggregate exists on one disk. |
+| Let the replicas order rounds, without etcd | It saves one near round trip, 0.04 s that the download mostly hides, and needs a new recovery protocol. |
+| Site sums to all sites, without owners | It saves one trip, and doubles the bytes between sites. |
+| Sum with nominal weights before the seal | Clipping changes most weights a little, so the correction is a second full sum. The first segment takes 2 ms anyway. |
+| One download for the workers of a host | It would halve the benchmark's time and do nothing for 256 separate machines. |
+| Write the aggregate to disk while it arrives | The fsync (35 to 45 ms) runs beside the hash (30 ms). |
+
+### Wrong guesses
+
+- That the site links limit the exchange. Plain TCP moves a slice in one round trip plus 20 to 45 ms, but only on a warm connection: a new one needs six
+  round trips. BBR also paces a burst at the rate of the last one, and sometimes probes with four packets. CUBIC was slower (two round trips, since it
+  restarts after idling), and four connections gained 10 ms. So owners now move as rarely as possible.
+- That more transfers at a time, or no head start for the servers, would help with fewer bytes. Five settings alternated by round (2 to 8 uploads, 2 to 8
+  downloads, with and without the head start; 5 rounds each) did not differ beyond the noise.
+- That threads speed up the replica's hash. On an idle machine they do (26 to 15 ms); beside a busy aggregator two took 51 ms and four 38 ms.
+- That TLS and HTTP limit the upload. The aggregator's event loop needs 1.2 ms a megabyte, 0.07 s of a round's upload (one machine).
+
+### A fleet that could not start
+
+With 1,000 workers starting at once the leader lost its lease, and with 4,096 no round ever opened. A handshake took 6 ms of the event loop, since these
+hosts' OpenSSL configuration prefers P-384 (X25519 takes 1.6 ms). In order of arrival, each ended after its client's 5 s timeout, and the client came back.
+The choice of the key exchange stays the host's. Handshakes now run on two threads, started ones first and then the newest, and closed ones are skipped.
+
+The leader then still lost its lease three times in five rounds, because a broadcast to 4,096 workers was one turn of the event loop. Broadcasts now
+take 128 workers a turn. In the one run since, it lost the lease once, while the last third of the fleet was joining.
+
+### Results
+
+546e742 and 0028d99 ran alternately on the same real machines, three times. Each cell gives the three runs in order, and each run is a median over 2 to 7 rounds.
+Two servers carried only 0.8 Gbit/s against a median of 1.6 to 2.0. One was replaced after each of the first two runs, for both versions.
+
+| Figure | 0028d99 | 546e742 | Issue 17 requires |
+|---|--:|--:|--:|
+| Sync time with stragglers (H = 500), s | 1.98, 1.90, 1.86 | 1.14, 1.12, 1.25 | 1.0, **missed** |
+| Sync time together, median, s | 3.21, 2.75, 2.13 | 1.49, 1.45, 1.39 | 1.3, **missed** |
+| The same, the slowest round, s | 4.46, 3.08, 2.16 | 1.86, 1.48, 1.60 | 1.8, missed once |
+| Utilization at H = 500, % | 85.6, 84.8, 86.2 | 89.5, 89.8, 89.6 | 91, **missed** |
+| Utilization at H = 100, % | 54.0, 53.6, 56.7 | 66.2, 66.4, 66.3 | 68, **missed** |
+| Sync time together with 4 aggregators a site, s | 3.56, 3.24, not run | 2.65, 2.55, 1.76 | 1.8, **missed** twice |
+| MB out of a site per round | 41 to 47 | 20 to 23; 24 at 1,000 workers | 28 |
+| Round time of 512 workers against 256, on the same machines (one run) | | 1.02x | 1.1x |
+| Sync time of 1,000 small workers, s | | 0.70, 0.79, 0.57 | 0.6, **missed** twice |
+
+The sync time fell by a third or more, not by half, once the slow servers were gone. The fewer bytes (compression.md) and these changes were not measured apart.
+Uploads of 4 bits cost 0.19 s (1.58 against 1.39 s, one run each). The scale runs and the phases are in docs/performance.md, and the losses in failover.md.
+
+The real PyTorch workers (`--torch`) were traced only in the quarter layout, before workers derived early: 0.07 s to encode, 0.12 s from the commit to its
+verification, and 0.07 s more to the next step. `benchmarks.faults` found no violation in 540 faults (seeds from 6000 and from 6100).
+
+The next gain is in the slowest machines: the last upload ends 0.21 s after the median one, and the 95th percentile of the downloads 0.15 s after theirs. Slices sized by each
+aggregator's measured rate, or a second source for a late download, would address that. Neither was tried.

@@ -34,3 +34,5 @@ which every round sends to the replicas, is already 2.1 MB at 256 workers.
 One projection serves the whole run, because histories add across rounds. An attacker who knew it could hide any update
 in its null space, bounded only by norm clipping. The seed must stay on the servers. Whether weights or aggregates leak
 enough to learn the projection was not studied; a fresh second projection per round would protect only the per-round test.
+
+The sketch is now bilinear, so that whitening can be applied to its probes: see [whitening.md](whitening.md).

@@ -1,53 +1,113 @@
 # Whitening before the sketch
 
-**Not in the product.** This entry has the design, its cost and its simulated gain. The runs are single ones on seed 0, with the
-recipe of minorities.md. Shift attacks ran in the whitened coordinates.
+The filter limits a bias by its norm. Honest updates vary mostly in a few directions, which set that limit, and attackers spent it in
+all the others. Figures are single-process simulations at 256 workers, one run each, of 500 x 100 on seed 0 unless stated. Accuracy has a noise
+of about 0.3 points, of 1 under attack, and one class's accuracy of 3. "Whitened" attacks run in the filter's coordinates.
 
-## The estimator
+## What was built
 
-A weight tensor is a matrix D of m outputs by k inputs. Its whitened form is `s L^-1/2 D R^-1/2`. The symmetric roots keep the
-coordinates stable when the factors change, so the filter's sums stay valid. After rounds 1, 2, 4, 8, ... and every 25th:
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The factors | Per side of each matrix, 32 directions with their own gain; a scale per tensor. 5 MB as float16 for ResNet-50 | Full factors: 213 MB and 20 s of eigendecompositions. Rank 128 gained nothing here |
+| The data | The newest 64 uploads of a secret sample of the whole fleet: one a round, and four until the first fit | The committed aggregates, which need no traffic: f workers can supply most of their variance in one direction. Each site's own uploads: attackers can be the majority of a small site |
+| Centering | None; each sample is scaled to a norm of 1 | Subtracting the aggregate ties a sample to its round's job. The mean update is a small part of a sample, and lies in the same top directions (reasoned) |
+| Who fits | One aggregator per slice, every 32 samples, in one background thread | The leader: all samples and 50 core-seconds in one process |
+| Versions | None. A fit applies two rounds later; until a site has it, that site uses the previous one | A version named in each placement and stored on the replicas. The roots are symmetric and preserve honest norms, so sketches under two fits differ by under 20%, and a mismatch only adds noise |
+| Failover | Each exchange carries the newer fit in either direction, so a restarted aggregator has it within two rounds. After a restart of all, the next fit comes after 8 rounds | Storing it |
+| Slices | The leader scales each slice's sketch by its median norm | Nothing: a fit sees only its slice, and the scale per tensor is worth up to 2 points (below) |
 
-1. Take a secret random sample of 32 uploads, less the aggregate, divided by their median norm. Do not scale them by trust.
-2. For each side, average `D D'` or `D' D` over the sample, divide by the trace, and mix it half and half with the previous factor.
-3. Take its eigenvectors. A direction's variance is its mean energy over the sample, after capping each upload's energy at the
-   fifth largest. Divide the variances by their mean, and add a floor of 0.3.
-4. Choose s so that the tensor's whitened values have the same capped mean energy as every other tensor's.
-5. A vector gets one scale per value, by steps 3 and 4. A sample of 32 cannot give its covariance.
+**Steering.** In each eigenvector, the largest 20% of the samples' energies are capped at the next one. One such pass was not enough: samples
+whose direction is the sum of their target and a top honest direction cut the target's gain from 2.0 to 0.55. Four passes, each in the new eigenbasis, keep it above 1.4.
 
-"Flip-flop" below estimates each side from updates that the other side has already whitened.
+**Overflow.** A tensor that changes in one direction only, such as an embedding with one row in use, got a scale of 95,000 to 520,000. As float16 that is infinity,
+so every sketch was NaN and the leader crashed in the rule. The fit now limits a scale to 65,504.
 
-## The sketch
+**The sketch** is `A' D B` with 64 left probes, and 16 right ones (64 in a tile under 65,536 values), with the factors multiplied into the probes.
+Its price is the error for an update of rank one: 18% of the norm in a large tensor, where the former sketch stayed within 25% on all of 50 draws.
+Attackers cannot see the probes, so they cannot choose the side of that error.
 
-With secret random signs `P` (m x 64) and `Q` (k x 32), each divided by the root of its column count, the probes are
-`A = s L^-1/2 P` and `B = R^-1/2 Q`. The 2,048 values of `A' (D B)` get random signs and fold to 1,024. Tensors and slices add.
+CPU time for one 4-bit upload with ResNet-50's shapes, on one core of a loaded Xeon:
 
-CPU time for one 4-bit upload with ResNet-50's shapes (25.5M values), with decoding and exact norms. Measured on one core of a loaded
-Xeon, 24 alternating runs each, with NumPy's matrix product on chunks of 512 KiB:
+| Former sketch | NumPy's product on chunks | Numba, 4 x 4 dot products | LLVM vectors, 8 x 16 | And decoding in a kernel of its own |
+|--:|--:|--:|--:|--:|
+| 12 ms | 31 ms | 35 ms | 31 ms | **24 ms** |
 
-| | Today's sketch | 8 columns in B | 16 | **32** | 64 |
-|---|--:|--:|--:|--:|--:|
-| Median ms; largest | 11.7; 12.9 | 31.4; 37.0 | 31.8; 37.1 | **37.5; 41.4** | 61.2; 74.4 |
+That is 3 ms for the last slice to arrive, against 1.5. A fit of one of 8 slices takes 6 s, every 32 rounds. Computed for four sites and 2-bit uploads, a site
+sends 1.3 MB of samples a round (5 MB in the first 8 rounds), and 4 MB of factors every 32nd round, while the workers train.
+A receipt's sketch is now 8 bits a value, so at 1,000 workers and 8 slices a site sends 2 MB of them in place of 8.
 
-That is 26 ms more per upload, which itself takes 100 ms to arrive at 1 Gbit/s. Eight columns save little and lower honest trust
-(0.95 against 0.98 at 64 workers). The probes are 14 MB. The factors are 213 MB, if a convolution's input side is the product of a channel
-factor and a kernel factor. Computed from measured rates, a refresh takes 20 s of eigendecompositions and about 60 s of products:
-3 core-seconds a round. The simulation did not split convolutions, and its tensors have at most 144 columns.
+## The search
 
-## Where it would live
+Before step damping and 2-bit uploads, with the regression and the limits of minorities.md. Without an attack, `cnn` reaches 83.4, `mixture` 88.7 and `long-tail` 90.7.
 
-- One aggregator owns each tensor's factors, in memory. The leader names the sampled workers after the seal, and their aggregators
-  send that tensor's payload to its owner. One upload a round, in a window of 32, would spread this traffic (13 MB a round).
-- The owner computes the probes in a background thread. The leader stores them on the replicas as a numbered version beside the
-  filter's state, and each round's placement names one version. An aggregator that lacks it fetches it before it sends receipts.
-  Probes are secret, like the seed.
-- Nothing has to be bit-exact. The probes are computed once and copied, and replay needs only the committed aggregate.
-- Lost factors are estimated again from the next sample. Without stored probes, the run continues with `L = R = I`.
-- A slice must start at a row of its tensor, or pad its partial rows with zeros. Clipping and the spread keep their plain norms; the spread
-  then needs exact inner products with the aggregate, or today's sketch as a second one.
-- If 26 ms on the commit path is too much, the long sum can take the whitened sketch one round late, computed while workers train.
+| Floors: left, right | `cnn`: split shift | Imitating `steady-shift`, plain | Whitened | `mixture`: split shift | Imitating `steady-shift` | `long-tail`, largest shards, the same |
+|---|--:|--:|--:|--:|--:|--:|
+| No whitening | 76.1 | 79.2 | 76.9 | 86.7 | 87.2 | 81.2 |
+| **0.3, 0.3** | 80.8 | 82.1 | 80.7 | 87.6 | 88.2 | 84.6 |
+| 0.3, 0.05 | 80.8 | | 79.1 | 87.7 | 88.0 | 83.3 |
+| Right side only, 0.1 | 79.9 | 81.3 | | 88.1 | 87.9 | 84.8 |
+| 1, 0.05 | 80.5 | 82.2 | 79.2 | 87.2 | 88.0 | 84.0 |
+| The same, no regression | 80.4 | 82.2 | 79.3 | 87.3 | 87.7 | 83.5 |
+| The same, rank 8 | 77.9 | 79.9 | 78.5 | 87.2 | 88.0 | |
+| The same, no scale per tensor | 78.7 | 80.0 | 77.5 | 87.8 | 88.0 | 82.6 |
 
-## Results
+- **The regression is deleted**: its row is within the noise. The filter then needs no Gram matrix, and its time is linear in the workers.
+- **Rank 8 loses 1 to 2.6 points on `cnn`**, whose matrices have at most 144 columns. Rank 32 is a smaller part of a large model's matrices. That was not simulated.
+- A left floor of 0.1 magnifies a rare class: the slow minority reached 73, 84, 63 and 81, against 86 to 89 under `mean`. Floors of 1 cost `cnn` 1.8 points.
+- A projection limit of 2.5 in place of 3.5 gained 2 to 4 points against the split shift, and left honest workers 82% of their weight on `long-tail`. At 3, the slow minority fell to 70 on two of four seeds.
+- **A wrong guess:** `dead-units` on `cnn` (78.5) seemed to profit from BatchNorm's small tensors, so tensors got shares by the root of their size.
+  It did not help (76.9), and the whitened `steady-shift` fell to 75.0, or 65.2 at an exponent of 0.2: honest groups have most of their bias in those tensors, which raised the limit. An exponent of 1.35 changed nothing.
+
+## Minorities under whitening
+
+Whitening alone cost the slow f + 1 holders up to 9 points. A trace showed their long bias at 1.07 to 1.14 times the limit, and their projection on the two
+recent displacements near its limit. In the short sum their support came and went, and each lapse brought the steep penalty. So the short sum no longer tests support. Then:
+
+| Allowance of a supported bias; of its projections | The class, seeds 0 to 5 (`mean`: 87 to 89) | `mixture`, whitened `steady-shift` |
+|---|---|--:|
+| 1.2; 1.05 | 86, 87, 79, 73, 89, 79 | 88.1 |
+| 1.2; 1.2 | 87, 88, 86, 88, 90, 87 | 87.7 |
+| 1.12; 1.4 | 89, 88, 86, 87, 89, 89 | 86.6 |
+| 1.25; 1.5 | 88, 88, 87, 88, 89, 76 | 87.5 |
+
+The minority needs the recent displacements, and the attack uses the whole run's. The product allows 1.1, and 1.43 on the two recent ones.
+With step damping and 2-bit uploads it gives 84, 83, 88, 87, 89, 85, against 87, 83, 83, 86, 89, 82 under `mean`. A support factor of 3.2 gained nothing, and cost `cnn` 3 points under `dead-units`.
+
+## The largest shards, again
+
+In recorded sums, the largest honest shards have rows 1.8 times the median's, since their drift gain is reduced; they set the limit. The small shards' doubled gain also
+raises the amplification of a shift from 6 to about 10. Without gain factors, and with each row scaled by a power of its weight:
+
+| `long-tail` | No attack, 1,500 rounds, seeds 0 to 2 (`mean` 91.67) | Split shift, 1,000 rounds, seeds 0 and 1 | Imitating `steady-shift` |
+|---|--:|--:|--:|
+| **Gain factors, cap 1.25** | 91.83 | 89.5, 89.2 | 82.8, 90.4 |
+| None, power 0.5 | 91.27 | 87.3, 86.2 | 86.1, 88.4 |
+| None, power 0.75, cap 1.5 | 91.37 | 88.1, 86.2 | 87.8, 89.3 |
+
+The worst case improves by 3 points and still misses P5, while every honest run loses 0.5, and up to 9 points of its worst class. So the gain factors stay.
+A drift decay of 0.9, which halves the amplification, gave 90.9 without an attack and 87.9 under the worst (500 rounds; 90.6 and 85.4 by default). It is the best lead, and gained under a point on `cnn`.
+
+## Step damping and 2-bit uploads help the attackers
+
+Both became defaults during this search, and the losses roughly doubled. A damped direction resists a shift less, and quantization noise hides the low variances.
+"Strong" damping kept about 5% of a row's mean; it has since been weakened to 20%. docs/robustness.md has the 1,500-round runs, under the strong one.
+
+| | Strong damping, 2 bits | 4 bits | No damping | Other |
+|---|--:|--:|--:|---|
+| `mixture` (88.9), whitened `steady-shift` | 86.6 | 86.5 | 88.1 | Keeping 25%: 88.1. Row means magnified 3 and 8 times in the sketch: 87.1, 87.4 |
+| `mixture`, `dead-units` | 85.8 | 87.2 | 86.5 | Floors of 0.2 and 0.1: 86.2 |
+| `cnn`, seed 3, `dead-units` | 75.1 | 76.2 | 76.8 | No whitening: 70.7. Tensor clip at 1.25: 73.7. No wider limit on the recent displacements: 78.3 |
+
+Under the weak damping, the slow minority loses at most 2.8 points against `mean` on seeds 0 to 5. Without the wider limit on the recent displacements it loses up to 5.7, so that stays.
+
+**A wrong guess:** that 500 rounds stand for 1,500. `dead-units` on `cnn` fell from 75.1 to 66.9, since its damage accumulates.
+
+**Open.** The filter bounds a group's unweighted bias, so a shard that is exempt from the cap can shift the aggregate by its weight times the limit
+of one row. That probably explains why the largest shards cost 15 to 18 points on two runs, at under 40% trust; decoy-offsets.md confirms it for the split shift.
+
+## The prototype
+
+These runs used full factors, 1,500 x 100 and the recipe of minorities.md. "Flip-flop" estimates each side from updates that the other side has already whitened.
 
 At 256 workers, with prototypes of the rule of minorities.md, decays of 0.996 and 0.96, and one bound on all limits of a supported bias:
 
@@ -59,7 +119,7 @@ At 256 workers, with prototypes of the rule of minorities.md, decays of 0.996 an
 | **Floor 0.3, no flip-flop, bound 1.5** | 87.9 | 87.1 | 88.5 | 87, 88 | 87 |
 | Floor 0.1, flip-flop, bound 1.25, no regression | not run | 88.2 | not run | 55 | 32 |
 
-The bold row is the one to build: minorities lose nothing, and the worst of three attacks costs 2.2. The probes lose nothing against exact whitening.
+In the bold row, minorities lose nothing, and the worst of three attacks costs 2.2. The probes lose nothing against exact whitening.
 A low floor magnifies a rare class's directions; capping at the (f + 1)-th largest of all 256 uploads did not repair that (54 and 44).
 
 | Other attacks and tasks | No whitening | Floor 0.1 | Floor 0.3 |
@@ -77,7 +137,7 @@ from an attack that had lost over half of its trust. So whitening alone does not
 A first search at 64 workers, of nine variants, was useless: under attack the released rule dropped whole honest classes at random,
 and equal settings differed by 2 points.
 
-## The largest shards
+### The largest shards
 
 `long-tail`, with the 25 largest shards attacking. Their absence alone gives 90.8, against 91.7.
 

@@ -1,4 +1,4 @@
-"""Runs the workload of `benchmarks.sync_round` on Flower, hivemind or gloo. Run the same command on every host.
+"""Runs the workload of `benchmarks.sync_round` on another system. Run the same command on every host.
 
 python -m benchmarks.peers gloo --hosts a1,a2,b1,b2 --host a1 --workers 32
 """
@@ -7,18 +7,22 @@ import argparse
 import os
 import sys
 
+from pullpush.server.coordinator.round_state import DEADLINE_FACTOR
+
 COMPRESSIONS = {
     "flower-fedavg": ["none"],
     "flower-trimmed": ["none"],
     "hivemind": ["none", "fp16", "8bit"],
     "gloo": ["none", "fp16"],
-    "gloo-hierarchical": ["none", "fp16"],
+    "torchft": ["none", "fp16"],
 }
 
 ENVIRONMENT = {
     "FLWR_TELEMETRY_ENABLED": "0",
     "FLWR_DISABLE_UPDATE_CHECK": "1",
     "FLWR_LOG_LEVEL": "ERROR",
+    "TORCHFT_USE_OTEL": "false",
+    "RUST_LOG": "error",
     "TORCH_CPP_LOG_LEVEL": "ERROR",
     "PYTHONWARNINGS": "ignore::UserWarning",
     "RES_OPTIONS": "attempts:0",  # No DNS: TCPStore blocks on a reverse lookup for each connection.
@@ -53,14 +57,26 @@ def parse_options():
     parser.add_argument(
         "--compute-seconds", type=float, default=13.0, help="the median worker's least time for H steps"
     )
+    parser.add_argument("--local-steps", type=int, default=500, help="H")
     parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument(
-        "--deadline-seconds", type=float, default=float("inf"), help="a worker then sends the steps that it has"
+        "--deadline",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help=f"a worker sends the steps that it has after {DEADLINE_FACTOR} x --compute-seconds",
     )
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
     parser.add_argument("--warmup-rounds", type=int, default=2)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--compression", default="none", help="none; fp16 for hivemind and gloo; 8bit for hivemind")
+    parser.add_argument("--compression", default="none", help="none; fp16, except for Flower; 8bit for hivemind")
+    parser.add_argument(
+        "--collective", choices=("flat", "by-site", "pipelined"), default="pipelined", help="for gloo and torchft"
+    )
+    parser.add_argument("--buckets", type=int, default=4, help="the depth of --collective pipelined")
+    parser.add_argument("--fragments", type=int, default=1, help="torchft synchronizes this many parts in turn")
+    parser.add_argument(
+        "--overlap-seconds", type=float, default=0.0, help="torchft trains for this long during a fragment's transfer"
+    )
     parser.add_argument(
         "--matchmaking-seconds", type=float, default=15.0, help="hivemind restarts an incomplete group after this"
     )
@@ -69,23 +85,23 @@ def parse_options():
     )
     parser.add_argument("--train", action="store_true", help="train the mixture task and print its held-out accuracy")
     parser.add_argument("--target-accuracy", type=float, default=100.0, help="with --train: stop at this percentage")
-    parser.add_argument(
-        "--learning-rate", type=float, default=0.02, help="with --train: the peak of the inner schedule"
-    )
-    parser.add_argument(
-        "--adjusted-loss", action="store_true", help="with --train: use pullpush's loss for skewed labels"
-    )
-    parser.add_argument("--outer-rate", type=float, default=1.0, help="with --train")
-    parser.add_argument(
-        "--outer-momentum", type=float, default=0.0, help="with --train: Nesterov momentum, as in DiLoCo"
-    )
+    parser.add_argument("--learning-rate", type=float, help="with --train: the peak rate; by default the task's")
+    parser.add_argument("--outer-rate", type=float, help="with --train; by default pullpush's")
+    parser.add_argument("--outer-momentum", type=float, help="with --train; by default pullpush's")
     options = parser.parse_args()
     if options.compression not in COMPRESSIONS[options.system]:
         parser.error(f"--compression for {options.system} must be one of {COMPRESSIONS[options.system]}")
     if options.host not in options.hosts:
         parser.error(f"--host {options.host} is not in --hosts {options.hosts}")
-    if options.system == "gloo-hierarchical" and options.workers % options.sites != 0:
+    if options.system in ("gloo", "torchft") and options.workers % options.sites != 0:
         parser.error(f"--workers {options.workers} must be a multiple of --sites {options.sites}")
+    if options.system == "torchft" and options.train:
+        parser.error("--train is not implemented for torchft")
+    if (options.fragments - 1) * options.overlap_seconds > options.compute_seconds:
+        parser.error("(--fragments - 1) x --overlap-seconds exceeds --compute-seconds, so transfers would overlap")
+    options.deadline_seconds = float("inf")
+    if options.deadline and options.compute_seconds:
+        options.deadline_seconds = DEADLINE_FACTOR * options.compute_seconds
     options.round_count = options.warmup_rounds + options.rounds
     return options
 

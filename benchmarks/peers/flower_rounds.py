@@ -29,7 +29,7 @@ class FlowerClient(NumPyClient):
         self._vector = np.zeros(parameter_count, np.float32)
 
     def fit(self, parameters, config):
-        self._model_copy.apply_average(np.concatenate(parameters, out=self._vector))
+        self._model_copy.apply_sum(config["round"] - 1, np.concatenate(parameters, out=self._vector))
         self._model_copy.compute_update(config["round"], self._vector)
         return np.array_split(self._vector, _TENSOR_COUNT), 1, {}
 

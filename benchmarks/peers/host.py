@@ -8,8 +8,10 @@ import os
 import signal
 import sys
 import time
+import traceback
 
 import numpy as np
+import torch
 
 from benchmarks.peers.reports import Collector, connect_store
 from benchmarks.peers.workload import Workload
@@ -20,7 +22,12 @@ _SHUTDOWN_SECONDS = 3
 def run_in_process_group(function, *arguments):
     os.setpgid(0, 0)  # hivemind starts processes of its own, which must end with the worker.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    function(*arguments)
+    torch.set_num_threads(1)  # Replaces the parent's thread pool now; two threads that do so at once crash torch.
+    try:
+        function(*arguments)
+    except Exception:
+        traceback.print_exc()
+        os._exit(1)  # An ordinary exit would wait for threads that are blocked in a collective.
 
 
 def get_worker_indices(options):

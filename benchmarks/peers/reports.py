@@ -46,8 +46,8 @@ def start_clock(store):
     store.set("start_time", str(time.time()))
 
 
-def sample_values(vector):
-    return vector[np.linspace(0, len(vector) - 1, _SAMPLE_COUNT, dtype=int)].tobytes()
+def sample_values(vector, divisor=1):
+    return (vector[np.linspace(0, len(vector) - 1, _SAMPLE_COUNT, dtype=int)] / divisor).tobytes()
 
 
 def publish_report(store, round_number, index, report):
@@ -128,6 +128,8 @@ class Collector:
         options = self._options
         rounds = self._rounds[self._options.warmup_rounds :]
         figures = {"system": options.system, "compression": options.compression, "workers": options.workers}
+        if options.system in ("gloo", "torchft"):
+            figures["collective"] = options.collective
         figures["rounds"] = len(rounds)
         if rounds:
             seconds = [round_figures["seconds"] for round_figures in rounds]

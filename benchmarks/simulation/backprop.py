@@ -199,16 +199,50 @@ def _step_adamw(parameters, gradient, share, correction, rate, decay, moments, s
 
 
 @compile_function
-def train(network, inputs, labels, samples, adjustment, parameters, normalization, correction, optimizer):
-    """Takes one step for each `samples[step, batch, :]`, on the mean gradient of that step's batches.
+def _damp_steps(ranges, step_damping, parameters, correction, rate_sum, kept):
+    """Does what `StepDamping` does. A row of `ranges` is a tensor's first and end index, and the values per mean."""
+    for offset, end, size in ranges:
+        for first in range(offset, end, size):
+            change = _ZERO
+            for j in range(first, first + size):
+                change += parameters[j] - kept[j] - rate_sum * correction[j]
+            shift = step_damping * change / np.float32(size)
+            for j in range(first, first + size):
+                parameters[j] -= shift
+                kept[j] = parameters[j] - rate_sum * correction[j]
+
+
+@compile_function
+def take_step(parameters, gradient, share, correction, optimizer, damping, step):
+    """Takes step `step` of a call of `train` along `share * gradient`.
 
     `optimizer` is (learning rate, weight decay, earlier steps, earlier steps of this round, moments, ranges): one row
     of moments means SGD with momentum 0.9, and two rows mean AdamW, whose second moment is averaged within each range.
-    Each step also adds the learning rate times `correction`. `adjustment` is (logit offsets, margin). `normalization`
-    is (moving averages of the batch statistics, their rate, each channel's coefficients from `FleetStatistics`).
+    The step also adds the learning rate times `correction`. `damping` is (ranges, `step_damping`, interval, the round's
+    step count, a copy of the parameters from the round's start).
+    """
+    rate, decay, earlier_step_count, first_step, moments, averaged_ranges = optimizer
+    damped_ranges, step_damping, damping_interval, round_step_count, kept = damping
+    if len(moments) == 1:
+        _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
+    else:
+        _step_adamw(parameters, gradient, share, correction, rate, decay, moments, earlier_step_count + step + 1)
+        if (first_step + step) % _AVERAGING_INTERVAL == 0:
+            for first, last in averaged_ranges:
+                moments[1, first:last] = moments[1, first:last].mean()
+    finished_count = first_step + step + 1
+    if step_damping > 0 and (finished_count % damping_interval == 0 or finished_count == round_step_count):
+        _damp_steps(damped_ranges, step_damping, parameters, correction, rate * np.float32(finished_count), kept)
+
+
+@compile_function
+def train(network, inputs, labels, samples, adjustment, parameters, normalization, correction, optimizer, damping):
+    """Takes one step for each `samples[step, batch, :]`, on the mean gradient of that step's batches.
+
+    `adjustment` is (logit offsets, margin). `normalization` is (moving averages of the batch statistics, their rate,
+    each channel's coefficients from `FleetStatistics`). `take_step` has the other arguments.
     """
     layers, patches, workspaces, gradients = network
-    rate, decay, earlier_step_count, first_step, moments, averaged_ranges = optimizer
     step_count, batch_count, batch_size = samples.shape
     gradient = gradients[0]
     share = np.float32(1 / batch_count)
@@ -223,10 +257,4 @@ def train(network, inputs, labels, samples, adjustment, parameters, normalizatio
             _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], batch_size)
             if batch:
                 copy_row(gradient, gradients[1], len(gradient), True)
-        if len(moments) == 1:
-            _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
-        else:
-            _step_adamw(parameters, gradient, share, correction, rate, decay, moments, earlier_step_count + step + 1)
-            if (first_step + step) % _AVERAGING_INTERVAL == 0:
-                for first, last in averaged_ranges:
-                    moments[1, first:last] = moments[1, first:last].mean()
+        take_step(parameters, gradient, share, correction, optimizer, damping, step)

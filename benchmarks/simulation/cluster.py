@@ -5,7 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.simulation.network import Network, Optimizer
+from benchmarks.simulation.autograd_network import create_network
+from benchmarks.simulation.baseline import pretrain_module
+from benchmarks.simulation.local_training import LocalRound, LocalTrainer
+from benchmarks.simulation.network import Optimizer
 from benchmarks.simulation.problem import Scenario, Shard, create_problem, get_learning_rate
 from pullpush.algorithm.adjusted_loss import compute_adjustment
 from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
@@ -18,12 +21,16 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
+from pullpush.algorithm.sketch import decode_sketch, encode_sketch
+from pullpush.algorithm.slice_sketcher import ACTIVATION_DELAY, SliceSketcher
+from pullpush.algorithm.sum_encoding import encode_sum, get_site_sum_bits
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import Task
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
 
 _NO_CONSTANTS = np.zeros(0, np.uint8)
+_OWNER_SITE = 0
 
 
 @dataclass
@@ -55,19 +62,28 @@ class Attack:
 
 
 class Simulation:
-    """A run in progress. `model` and `statistics` are those of the committed round `round_number`."""
+    """A run in progress. `model` and `statistics` are those of the committed round `round_number`.
 
-    def __init__(self, scenario: Scenario, settings: AlgorithmSettings, attack: Attack | None = None) -> None:
+    `process_count` processes share the local steps, which does not change the result.
+    """
+
+    def __init__(
+        self, scenario: Scenario, settings: AlgorithmSettings, attack: Attack | None = None, process_count: int = 1
+    ) -> None:
         self.scenario = scenario
+        self.problem = problem = create_problem(scenario)
         self.settings = settings = resolve_settings(
             settings,
             worker_count=scenario.worker_count,
             round_count=scenario.round_count,
             local_steps=scenario.local_steps,
+            shard_sizes=[len(labels) for _, labels in problem.shards],
         )
         self.attack = attack or Attack()
-        self.problem = problem = create_problem(scenario)
-        self.network = network = Network(problem.module, problem.held_out[0].shape[1:], Task.batch_size)
+        if scenario.pretraining_steps:
+            pretrain_module(scenario, problem)
+        self.network = network = create_network(problem.module, problem.held_out[0].shape[1:], Task.batch_size)
+        network.set_damping(settings.step_damping, scenario.local_steps)
         self.rule = create_rule(settings)
         self.outer_optimizer = create_outer_optimizer(get_default_optimizer_kind())
         self.channels = create_channels(CHANNELS, network.layout)
@@ -76,6 +92,9 @@ class Simulation:
         self.spread = 0.0
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
+        self._residuals: dict[int, Bytes] = {}
+        """Of each site's aggregator, from the previous round."""
+        self._next_residuals: dict[int, Bytes] = {}
         self.outer_state = self.outer_optimizer.create_state(len(self.model))
         self.channel_values = {name: np.zeros(channel.size, np.uint8) for name, channel in self.channels.items()}
         self.statistics = self.channel_values["buffers"].view(np.float32)
@@ -97,7 +116,8 @@ class Simulation:
             for worker in range(scenario.worker_count):
                 self._fleet_statistics[worker] = network.create_fleet_statistics(scenario.local_steps)
         self._generators = [np.random.default_rng([scenario.seed, 4, worker]) for worker in range(len(self.states))]
-        self.sketcher = self.rule.create_sketcher(scenario.seed, network.block_tensors)
+        tiles = network.layout.list_tiles(slice(0, len(network.block_tensors)))
+        self.sketcher = SliceSketcher(self.rule, scenario.seed, tiles, settings.upload_bits)
 
         self._shards = list(problem.shards)
         for worker in self.attack.attackers:
@@ -112,6 +132,7 @@ class Simulation:
             for (_, labels), prior in zip(self._shards, problem.reference_priors, strict=True)
         ]
         self._slowdown_indices = problem.get_slowdown_indices(scenario.seed)
+        self._trainer = LocalTrainer(network, self._shards, process_count)
 
     def run(self) -> dict:
         """Runs the remaining rounds. Returns the final scores, and three lists with a value per tenth of the run.
@@ -151,7 +172,8 @@ class Simulation:
         """Trains, aggregates and commits one round. Raises FloatingPointError if the run has diverged."""
         step_counts = self._get_step_counts()
         channel_payloads = {name: np.tile(value, (len(self.states), 1)) for name, value in self.channel_values.items()}
-        payloads = [self._train_worker(worker, count, channel_payloads) for worker, count in enumerate(step_counts)]
+        rounds = [self._begin_local_round(worker, count) for worker, count in enumerate(step_counts)]
+        payloads = [self._finish_local_round(local, channel_payloads) for local in self._trainer.train_rounds(rounds)]
         updates = np.empty((len(payloads), len(self.model)), np.float32)
         for payload, update in zip(payloads, updates, strict=True):
             decode(payload, self.settings.upload_bits, update)
@@ -161,7 +183,7 @@ class Simulation:
             payloads[worker] = encode(updates[worker].copy(), self.settings.upload_bits)
             decode(payloads[worker], self.settings.upload_bits, updates[worker])
 
-        inputs = self.measure_uploads(payloads, self.settings.upload_bits, uploads)
+        inputs = self.measure_uploads(payloads, uploads)
         workers = inputs.workers
         result = self.rule.compute_weights(inputs, self.rule_state)
         self.rule_state = result.state
@@ -180,6 +202,19 @@ class Simulation:
             elif worker in workers:
                 state.absorb_aggregate(update, self.model)
         self._apply_outer_step(update)
+        self._update_whitening(payloads, workers)
+
+    def _update_whitening(self, payloads: list[Bytes], workers: Indices) -> None:
+        """Does what the aggregators do after a commit, with a fit that takes no time."""
+        sketcher = self.sketcher
+        if not self.rule.needs_whitening(len(payloads)):
+            return
+        sketcher.open_round(self.round_number + 1)
+        sampled_workers = sketcher.select_sampled_workers(self.round_number, len(payloads))
+        samples = [sketcher.compress_sample(payloads[worker]) for worker in sampled_workers if worker in workers]
+        if window := sketcher.add_samples(samples):
+            encoded = sketcher.fit_whitening(window)
+            sketcher.set_whitening(encoded, sketcher.create_sketcher(encoded), self.round_number + 1 + ACTIVATION_DELAY)
 
     def _get_step_counts(self) -> Indices:
         scenario = self.scenario
@@ -190,34 +225,52 @@ class Simulation:
         fractions[self.attack.attackers] = 1
         return (scenario.local_steps * fractions).astype(np.int64)
 
-    def _train_worker(self, worker: int, step_count: int, channel_payloads: dict[str, Bytes]) -> Bytes:
-        """Returns the encoded update, and turns row `worker` of `channel_payloads` from a value into a payload."""
-        scenario = self.scenario
+    def _begin_local_round(self, worker: int, step_count: int) -> LocalRound:
         state = self.states[worker]
-        shard = self._shards[worker]
-        rate = get_learning_rate(scenario, self.problem, self.round_number + 1)
+        rate = get_learning_rate(self.scenario, self.problem, self.round_number + 1)
         state.begin_round(self.model, self.spread)
-        samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, Task.batch_size))
-        options = {"adjustment": self._adjustments[worker], "correction": state.correction}
-        buffers = channel_payloads["buffers"][worker]
-        statistics = buffers.view(np.float32)
         fleet = self._fleet_statistics.get(worker)
         if fleet:
-            fleet.begin_round(self.round_number + 1, statistics[self.network.statistics_indices].astype(float), rate)
-        optimizer = self._optimizers[worker]
-        self.network.train(shard, samples, state.local, statistics, optimizer, rate, fleet=fleet, **options)
-        if fleet and step_count > 0:
-            statistics[self.network.statistics_indices] = fleet.finish_round(self._compute_coefficients().momentum)
-        rate_sums = np.full(self.network.block_tensors[-1] + 1, rate * step_count, np.float32)
-        state.record_work(rate_sums, step_count / scenario.local_steps)
+            buffers = self.statistics[self.network.statistics_indices].astype(float)
+            fleet.begin_round(self.round_number + 1, buffers, rate, step_damping=self.settings.step_damping)
+        return LocalRound(
+            worker=worker,
+            samples=self._generators[worker].integers(
+                len(self._shards[worker][1]), size=(step_count, 1, Task.batch_size)
+            ),
+            parameters=state.local,
+            statistics=self.statistics.copy(),
+            optimizer=self._optimizers[worker],
+            learning_rate=rate,
+            adjustment=self._adjustments[worker],
+            correction=state.correction,
+            fleet=fleet,
+        )
+
+    def _finish_local_round(self, local: LocalRound, channel_payloads: dict[str, Bytes]) -> Bytes:
+        """Returns the encoded update, and turns the worker's row of `channel_payloads` from a value into a payload."""
+        worker = local.worker
+        step_count = len(local.samples)
+        state = self.states[worker]
+        state.local[:] = local.parameters
+        self._optimizers[worker] = local.optimizer
+        buffers = channel_payloads["buffers"][worker]
+        statistics = buffers.view(np.float32)
+        statistics[:] = local.statistics
+        if fleet := local.fleet:
+            self._fleet_statistics[worker] = fleet
+            if step_count > 0:
+                statistics[self.network.statistics_indices] = fleet.finish_round(self._compute_coefficients().momentum)
+        rate_sums = np.full(self.network.block_tensors[-1] + 1, local.learning_rate * step_count, np.float32)
+        state.record_work(rate_sums, step_count / self.scenario.local_steps)
         tensors = self.network.layout.get_views(state.local, buffers, _NO_CONSTANTS)
         for name, rows in channel_payloads.items():
             rows[worker] = self.channels[name].compute_payload(rows[worker], tensors)
         return state.encode_update()
 
-    def measure_uploads(self, payloads: list[Bytes], bits: int, uploads: Uploads) -> RuleInputs:
+    def measure_uploads(self, payloads: list[Bytes], uploads: Uploads) -> RuleInputs:
         """Returns the rule's inputs for the workers that are sealed and whose uploads an aggregator would accept."""
-        measurements = [self.sketcher.measure(payload, bits) for payload in payloads]
+        measurements = [self.sketcher.measure(payload) for payload in payloads]
         sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
         is_valid = np.isfinite(squared_norms).all(axis=1)
         for name, rows in uploads.channel_payloads.items():
@@ -232,7 +285,7 @@ class Simulation:
         return RuleInputs(
             workers=workers,
             worker_count=len(payloads),
-            sketches=sketches[workers],
+            sketches=np.array([decode_sketch(encode_sketch(sketch)) for sketch in sketches[workers]], np.float64),
             squared_norms=squared_norms[workers],
             shard_weights=self.shard_weights[workers],
             step_fractions=uploads.step_fractions[workers],
@@ -248,15 +301,22 @@ class Simulation:
             total = np.zeros_like(self.model)
             site_sum = np.empty_like(self.model)
             sites = self.problem.sites[workers]
-            for site in np.unique(sites):
+            for site in np.unique(sites).tolist():
                 site_payloads = [payloads[worker] for worker in workers[sites == site]]
                 block_weights = weights[sites == site][:, self.network.block_tensors]
                 compute_weighted_sum(site_payloads, settings.upload_bits, block_weights, site_sum)
-                total += self._quantize_values(site_sum, settings.site_sum_bits, 1 + int(site))
-        return self._quantize_values(total, settings.download_bits, 0)
+                bits = get_site_sum_bits(settings.download_bits, is_owner=site == _OWNER_SITE)
+                total += self._quantize_sum(site_sum, bits, site, 1 + site)
+        aggregate = self._quantize_sum(total, settings.download_bits, _OWNER_SITE, 0)
+        self._residuals = self._next_residuals
+        self._next_residuals = {}
+        return aggregate
 
-    def _quantize_values(self, values: Floats, bits: int, sender: int) -> Floats:
-        return decode(encode(values, bits, dither_seed=self.round_number * 64 + sender), bits, values)
+    def _quantize_sum(self, values: Floats, bits: int, site: int, stage: int) -> Floats:
+        encoded = encode_sum(values, bits, self._residuals.get(site), self.round_number * 64 + stage)
+        if encoded.residual is not None:
+            self._next_residuals[site] = encoded.residual
+        return decode(encoded.payload, bits, values)
 
     def _apply_channels(self, uploads: Uploads, contributors: Indices) -> None:
         """Reduces each channel as the aggregators do: a summary per site, then one combination."""

@@ -8,6 +8,7 @@ from torch import nn
 
 from benchmarks.simulation import backprop
 from pullpush.algorithm.adjusted_loss import Adjustment
+from pullpush.algorithm.damping import get_damping_interval, select_damped_means
 from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import BLOCK_SIZE, Doubles, Floats, Indices
 from pullpush.algorithm.settings import SecondMoment
@@ -47,12 +48,16 @@ class Network:
         is_variance = np.repeat(np.arange(len(self._buffers)) % 2, [len(buffer) for buffer in self._buffers])
         self.statistics_indices = np.argsort(is_variance, kind="stable").reshape(2, -1)
         """Of the means and the variances among the statistics."""
+        self._vectors = create_aligned_zeros(3, len(self.initial_parameters))
+        self.set_damping(0, 1)
+        self._prepare_layers(input_shape, batch_size)
 
+    def _prepare_layers(self, input_shape: tuple[int, ...], batch_size: int) -> None:
         layers = []
         patches = []
         sample = torch.zeros(1, *input_shape)
         statistics_offset = 0
-        for child in module:
+        for child in self.module:
             output = child(sample)
             if isinstance(child, nn.Linear | nn.Conv2d):
                 shape = len(child.weight), child.weight[0].numel(), output[0, 0].numel()
@@ -71,7 +76,21 @@ class Network:
         workspaces = create_aligned_zeros(len(table) + 1, backprop.WORKSPACE_ROW_COUNT, row_size + 80)
         gradients = create_aligned_zeros(2, len(self.initial_parameters))
         self._kernel_state = table, np.array(patches, np.int64), workspaces, gradients
-        self._vectors = create_aligned_zeros(2, len(self.initial_parameters))
+
+    def _take_steps(self, shard: tuple[Floats, Indices], *arguments) -> None:
+        """Takes the arguments of `backprop.train`, from `samples` on."""
+        inputs, labels = shard
+        backprop.train(self._kernel_state, inputs.reshape(len(inputs), -1), labels, *arguments)
+
+    def set_damping(self, step_damping: float, local_steps: int) -> None:
+        """Makes each call of `train` a round with this damping."""
+        parameters = dict(self.module.named_parameters())
+        rows = []
+        for name, dimension in select_damped_means({name: tensor.shape for name, tensor in parameters.items()}).items():
+            offset = self._offsets[parameters[name]]
+            rows.append((offset, offset + parameters[name].numel(), parameters[name].shape[dimension:].numel()))
+        ranges = np.array(rows, np.int64).reshape(-1, 3)
+        self._damping = ranges, np.float32(step_damping), get_damping_interval(local_steps)
 
     def create_fleet_statistics(self, local_steps: int) -> FleetStatistics:
         """Returns one worker's state for the BatchNorm layers."""
@@ -115,19 +134,19 @@ class Network:
 
         With `fleet`, BatchNorm trains on its coefficients and reports to it, and `statistics` is left unchanged.
         """
-        aligned_parameters, aligned_correction = self._vectors
+        aligned_parameters, aligned_correction, kept = self._vectors
+        kept[:] = parameters
+        damping = *self._damping, len(samples), kept
         aligned_parameters[:] = parameters
         aligned_correction[:] = correction
         rates = np.float32(learning_rate), np.float32(optimizer.weight_decay)
         averaged_ranges = self._averaged_ranges[optimizer.second_moment]
-        inputs = shard[0].reshape(len(shard[0]), -1)
-        labels = shard[1]
 
         def run_steps(first: int, last: int, averages: Floats, averaging_rate: float, coefficients: Doubles) -> None:
             state = *rates, optimizer.step_count, first, optimizer.moments, averaged_ranges
             normalization = averages, np.float32(averaging_rate), coefficients.T.astype(np.float32, order="C")
-            arguments = tuple(adjustment), aligned_parameters, normalization, aligned_correction, state
-            backprop.train(self._kernel_state, inputs, labels, samples[first:last], *arguments)
+            arguments = tuple(adjustment), aligned_parameters, normalization, aligned_correction, state, damping
+            self._take_steps(shard, samples[first:last], *arguments)
             optimizer.step_count += last - first
 
         if fleet is None:

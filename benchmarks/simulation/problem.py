@@ -1,6 +1,5 @@
 """What is trained, on which fleet, and how the result is scored."""
 
-import gzip
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -8,6 +7,7 @@ import numpy as np
 import torch
 from torch import nn
 
+from benchmarks.simulation.fashion import FASHION_TASKS, read_fashion_mnist
 from pullpush.algorithm.adjusted_loss import STRENGTH
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.demo.data import draw_class_priors
@@ -23,7 +23,7 @@ class Scenario:
     """Everything about a run except the product's `AlgorithmSettings`."""
 
     task: str = "mixture"
-    """A built-in task, or "fashion-mnist"."""
+    """A built-in task, or one of FASHION_TASKS."""
     fashion_directory: str = ""
     worker_count: int = 256
     site_count: int = 4
@@ -41,6 +41,8 @@ class Scenario:
     """The persistent stragglers are the workers that hold most of the last two classes."""
     deadline_factor: float = DEADLINE_FACTOR
     """The deadline, as a multiple of the median worker's time for `local_steps`."""
+    pretraining_steps: int = 0
+    """For a warm start: the synchronous steps of 256 samples that train the initial model."""
 
 
 @dataclass(frozen=True)
@@ -71,7 +73,7 @@ class Problem:
         """Returns the held-out loss and accuracies in percent."""
         inputs, labels = self.held_out
         with torch.no_grad():
-            logits = torch.cat([module(chunk) for chunk in torch.from_numpy(inputs).split(2048)])
+            logits = torch.cat([module(chunk) for chunk in torch.from_numpy(inputs).split(512)])
         is_correct = (logits.argmax(dim=1).numpy() == labels) * 100.0
         class_accuracies = np.bincount(labels, is_correct) / np.bincount(labels)
         site_accuracies = [is_correct[self.held_out_sites == site].mean() for site in np.unique(self.sites)]
@@ -85,21 +87,12 @@ class Problem:
         return {name: round(float(score), 4) for name, score in scores.items()}
 
 
-def _read_fashion_mnist(directory: Path, prefix: str) -> Shard:
-    """Returns images pooled to 14x14 and padded to 208 values, and their labels."""
-    images, labels = (
-        np.frombuffer(gzip.decompress((directory / f"{prefix}-{name}-ubyte.gz").read_bytes()), np.uint8, offset=offset)
-        for name, offset in (("images-idx3", 16), ("labels-idx1", 8))
-    )
-    pooled = images.reshape(-1, 14, 2, 14, 2).mean(axis=(2, 4)).reshape(-1, 196) / 255
-    return np.pad((pooled - 0.286) / 0.33, ((0, 0), (0, 12))).astype(np.float32), labels.astype(np.int64)
-
-
 def _create_fashion_problem(scenario: Scenario) -> Problem:
     generator = np.random.default_rng(scenario.seed)
     worker_count = scenario.worker_count
-    inputs, labels = _read_fashion_mnist(Path(scenario.fashion_directory), "train")
-    held_out = _read_fashion_mnist(Path(scenario.fashion_directory), "t10k")
+    task = FASHION_TASKS[scenario.task]
+    inputs, labels = read_fashion_mnist(Path(scenario.fashion_directory), "train", task.is_flat)
+    held_out = read_fashion_mnist(Path(scenario.fashion_directory), "t10k", task.is_flat)
     sites = np.arange(worker_count) * scenario.site_count // worker_count
     priors = draw_class_priors(generator, sites, np.ones(worker_count, int), np.full(10, 0.1), scenario.concentration)
     thresholds = (priors / priors.sum(axis=0)).cumsum(axis=0).T[:, :-1]
@@ -107,9 +100,10 @@ def _create_fashion_problem(scenario: Scenario) -> Problem:
         (generator.random((len(classes), 1)) >= thresholds[classes]).sum(axis=1) for classes in (labels, held_out[1])
     )
     torch.manual_seed(scenario.seed)
-    module = nn.Sequential(nn.Linear(208, 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 10))
     shards = [(inputs[owners == worker], labels[owners == worker]) for worker in range(worker_count)]
-    return Problem(module, shards, sites, held_out, sites[held_out_owners], [np.ones(10)] * worker_count, 0.01, 1e-3)
+    reference_priors = [np.ones(10)] * worker_count
+    rates = task.learning_rate, task.weight_decay
+    return Problem(task.create_model(), shards, sites, held_out, sites[held_out_owners], reference_priors, *rates)
 
 
 def _create_builtin_problem(scenario: Scenario) -> Problem:
@@ -126,7 +120,7 @@ def _create_builtin_problem(scenario: Scenario) -> Problem:
 
 def create_problem(scenario: Scenario) -> Problem:
     """Generates or reads the scenario's data."""
-    problem = (_create_fashion_problem if scenario.task == "fashion-mnist" else _create_builtin_problem)(scenario)
+    problem = (_create_fashion_problem if scenario.task in FASHION_TASKS else _create_builtin_problem)(scenario)
     overrides = {name: getattr(scenario, name) for name in ("learning_rate", "weight_decay")}
     return replace(problem, **{name: value for name, value in overrides.items() if value is not None})
 

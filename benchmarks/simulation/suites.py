@@ -1,17 +1,32 @@
 """The runs behind docs/accuracy.md. A row holds the fields of Scenario and AlgorithmSettings that it changes."""
 
+_TASKS = "mixture", "long-tail", "cnn"
+_SHORT_REGIME = {"round_count": 1500, "local_steps": 100}
+_NIGHT_REGIME = {"round_count": 1900}
+_SMALL_FLEET = {"worker_count": 64}
+_SHORT_RUN = _SMALL_FLEET | {"round_count": 100}
+_RESNET = {"task": "resnet-14", "worker_count": 128, "round_count": 200, "local_steps": 30}
+_NO_OUTER_STEP = {"outer_rate": 1, "outer_momentum": 0}
+_NO_OFFSET = {"pull": 1, "push": 0}
 
-def _create_baseline(learning_rate: float, weight_decay: float) -> dict:
-    return {"is_baseline": True, "learning_rate": learning_rate, "weight_decay": weight_decay}
-
-
-def _compare(label: str, scenario: dict, baseline: dict, local: dict | None = None) -> dict[str, dict]:
-    return {f"{label}, baseline": scenario | baseline, f"{label}, pullpush": scenario | (local or {})}
-
-
-def _compare_regimes(scenario: dict, baseline: dict) -> dict[str, dict]:
-    """Both regimes have the same number of steps, so one baseline serves them."""
-    return apply_scenario(scenario, {"baseline": baseline, "1,500 x 100": _SHORT_REGIME, "300 x 500": {}})
+# Pairs of a learning rate and a weight decay, around the best points of the grids in journal/recipe.md
+_BASELINE_GRIDS = {
+    ("mixture", 16): [(0.1, 1e-4), (0.05, 1e-4)],
+    ("mixture", 64): [(0.1, 1e-4), (0.2, 1e-4)],
+    ("mixture", 256): [(0.2, 1e-4), (0.1, 2e-4)],
+    ("mixture", 1000): [(0.4, 1e-4)],
+    ("long-tail", 16): [(0.1, 1e-4), (0.05, 1e-4)],
+    ("long-tail", 64): [(0.3, 1e-4), (0.15, 1e-4)],
+    ("long-tail", 256): [(0.3, 1e-4), (0.15, 2e-4)],
+    ("cnn", 16): [(0.3, 5e-5), (0.1, 1e-4)],
+    ("cnn", 64): [(0.6, 5e-5), (0.3, 5e-5)],
+    ("cnn", 256): [(0.6, 5e-5), (1.2, 2.5e-5), (0.6, 1e-4), (0.3, 1e-4), (1.2, 5e-5)],
+}
+_NIGHT_BASELINE_GRIDS = {
+    "mixture": [(0.05, 1e-4), (0.1, 2e-4)],
+    "long-tail": [(0.07, 1e-4), (0.2, 1e-4)],
+    "cnn": [(0.1, 1.5e-4), (0.6, 2e-5), (0.2, 5e-5)],
+}
 
 
 def apply_scenario(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
@@ -19,89 +34,66 @@ def apply_scenario(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
     return {label: scenario | row for label, row in rows.items()}
 
 
-# The best points of the grids in journal/recipe.md
-_MLP_BASELINE = _create_baseline(0.2, 1e-4)
-_CNN_BASELINE = _create_baseline(0.6, 5e-5)
-_SMALL_BASELINE = _create_baseline(0.1, 1e-4)
-SMALL_FLEET = {"worker_count": 64}
-SHORT_RUN = SMALL_FLEET | {"round_count": 100}
-_SHORT_REGIME = {"round_count": 1500, "local_steps": 100}
-_NIGHT_REGIME = {"round_count": 1900}
-_NO_OUTER_STEP = {"outer_rate": 1, "outer_momentum": 0}
-_NO_OFFSET = {"pull": 1, "push": 0}
-# Few workers, short periods and IID shards: the setting for which pull-push was proposed.
-_IID = {"worker_count": 8, "site_count": 1, "concentration": 1000, "local_steps": 16, "round_count": 3000}
-_ONLY_PULL_PUSH = _NO_OUTER_STEP | {"drift_gain": 0, "learning_rate": 0.1}
-_BASELINE_GRIDS = {
-    "mixture": (
-        (0.2, 1e-4),
-        (0.4, 1e-4),
-        (0.2, 5e-5),
-        (0.1, 2e-4),
-        (0.05, 2e-4),
-        (0.2, 2e-4),
-        (0.1, 3e-4),
-        (0.05, 4e-4),
-    ),
-    "long-tail": ((0.3, 1e-4), (0.6, 5e-5), (0.15, 1e-4), (0.15, 2e-4), (0.08, 2e-4), (0.15, 3e-4)),
-    "cnn": ((0.6, 5e-5), (0.6, 1.5e-4), (0.2, 1.5e-4), (0.2, 5e-4)),
-}
+def _compare(scenario: dict, grid: list[tuple[float, float]], rows: dict[str, dict]) -> dict[str, dict]:
+    """Returns a baseline for each point of `grid`, and then `rows`, which must have as many steps."""
+    baselines = {
+        f"baseline {rate}, {decay}": {"is_baseline": True, "learning_rate": rate, "weight_decay": decay}
+        for rate, decay in grid
+    }
+    return apply_scenario(scenario, baselines | rows)
+
+
+def _compare_fleet(task: str, worker_count: int, rows: dict[str, dict]) -> dict[str, dict]:
+    """Adds the short regime to `rows`."""
+    scenario = {"task": task} if worker_count == 256 else {"task": task, "worker_count": worker_count}
+    return _compare(scenario, _BASELINE_GRIDS[task, worker_count], {"1,500 x 100": _SHORT_REGIME} | rows)
+
+
+_HEADLINE_ROWS = {"300 x 500": {}, "1,500 x 100, no pull-push": _SHORT_REGIME | _NO_OFFSET}
+_INGREDIENT_ROWS = apply_scenario(
+    _SHORT_REGIME,
+    {
+        "no drift correction": {"drift_gain": 0},
+        "no step damping": {"step_damping": 0},
+        "no outer step": _NO_OUTER_STEP,
+        "no adjusted loss": {"adjustment_strength": 0},
+        "plain local SGD": _NO_OUTER_STEP | _NO_OFFSET | {"rule": "mean", "drift_gain": 0, "adjustment_strength": 0},
+    },
+)
+_CONVERGED = {"pretraining_steps": 40_000}
+_WARM_START_BASELINE = {"is_baseline": True, "learning_rate": 0.6, "weight_decay": 5e-5}
 
 SUITES = {
     "custom": {"pullpush": {}},
-    "mixture": _compare_regimes({}, _MLP_BASELINE),
-    "long-tail": _compare_regimes({"task": "long-tail"}, _create_baseline(0.3, 1e-4)),
-    "cnn": _compare_regimes({"task": "cnn"}, _CNN_BASELINE),
-    "night": _compare("mixture", _NIGHT_REGIME, _create_baseline(0.05, 1e-4))
-    | _compare("long-tail", _NIGHT_REGIME | {"task": "long-tail"}, _create_baseline(0.07, 1e-4))
-    | _compare("cnn", _NIGHT_REGIME | {"task": "cnn"}, _create_baseline(0.1, 1.5e-4)),
-    "baseline-grid": {
-        f"{task}, {rate}, {decay}": {"task": task} | _create_baseline(rate, decay)
-        for task, grid in _BASELINE_GRIDS.items()
-        for rate, decay in grid
+    **{task: _compare_fleet(task, 256, _HEADLINE_ROWS) for task in _TASKS},
+    **{
+        f"{task}-night": _compare({"task": task} | _NIGHT_REGIME, grid, {"1,900 x 500": {}})
+        for task, grid in _NIGHT_BASELINE_GRIDS.items()
     },
-    "ingredients": {"baseline": SMALL_FLEET | _SMALL_BASELINE}
-    | apply_scenario(
-        SMALL_FLEET | _SHORT_REGIME,
+    **{f"{task}-16": _compare_fleet(task, 16, {}) for task in _TASKS},
+    **{f"{task}-64": _compare_fleet(task, 64, _INGREDIENT_ROWS) for task in _TASKS},
+    "mixture-1000": _compare_fleet("mixture", 1000, {}),
+    "resnet": _compare(_RESNET, [(0.2, 1e-3), (0.5, 3e-4)], {"200 x 30": {}}),
+    "100-rounds": _compare(_SHORT_RUN, [(0.2, 1e-4)], {"100 x 500": {}}),
+    "adamw": _compare(
+        _SHORT_RUN | {"optimizer": "adamw"},
+        [(0.01, 0.03)],
         {
-            "defaults": {},
-            "no pull-push": _NO_OFFSET,
-            "push 0.3": {"push": 0.3},
-            "no drift correction": {"drift_gain": 0},
-            "no outer step": _NO_OUTER_STEP,
-            "no adjusted loss": {"adjustment_strength": 0},
-            "plain local SGD": _NO_OUTER_STEP
-            | _NO_OFFSET
-            | {"rule": "mean", "drift_gain": 0, "adjustment_strength": 0},
-            "4-bit download": {"download_bits": 4},
-            "float32": {"upload_bits": 32, "download_bits": 32},
-            "Dirichlet 1.0": {"concentration": 1.0},
+            "100 x 500": {"learning_rate": 0.006, "weight_decay": 0.01},
+            "own second moments": {"learning_rate": 0.003, "weight_decay": 0.02, "second_moment": "element"},
         },
     ),
-    "short": _compare("100 rounds", SHORT_RUN, _MLP_BASELINE)
-    | _compare("30 rounds", SMALL_FLEET | {"round_count": 30}, _MLP_BASELINE),
-    "16-workers": _compare_regimes({"worker_count": 16}, _SMALL_BASELINE),
-    "1000-workers": _compare_regimes({"worker_count": 1000}, _create_baseline(0.4, 1e-4)),
-    "adamw": _compare(
-        "AdamW",
-        SHORT_RUN | {"optimizer": "adamw"},
-        _create_baseline(0.01, 0.03),
-        {"learning_rate": 0.006, "weight_decay": 0.01},
-    )
-    | {
-        "AdamW, own second moments": SHORT_RUN
-        | {"optimizer": "adamw", "learning_rate": 0.003, "weight_decay": 0.02, "second_moment": "element"}
-    },
-    "fashion": _compare("Fashion-MNIST", SHORT_RUN | {"task": "fashion-mnist"}, _create_baseline(0.1, 2e-3)),
-    "push-iid": apply_scenario(
-        _IID | {"has_stragglers": False},
+    "warm-start": apply_scenario(
+        {"task": "cnn", "pretraining_steps": 5000} | _SHORT_REGIME,
         {
-            "baseline": _create_baseline(0.1, 1e-4),
-            "defaults": {},
-            "averaging": _ONLY_PULL_PUSH | _NO_OFFSET,
-            "pull 0.1, push 0": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0},
-            "pull 0.1, push 0.1": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0.1},
-            "pull 0.1, push 0.3": _ONLY_PULL_PUSH | {"pull": 0.1, "push": 0.3},
+            "baseline": _WARM_START_BASELINE,
+            "baseline, converged": _WARM_START_BASELINE | _CONVERGED,
+            "rate 0.002": {"learning_rate": 0.002},
+            "rate 0.002, converged": {"learning_rate": 0.002} | _CONVERGED,
+            "rate 0.01": {},
+            "rate 0.01, converged": _CONVERGED,
+            "rate 0.002, 1,900 x 500": {"learning_rate": 0.002, "local_steps": 500} | _NIGHT_REGIME,
+            "rate 0.01, 1,900 x 500": {"local_steps": 500} | _NIGHT_REGIME,
         },
     ),
 }

@@ -1,5 +1,7 @@
 """The simulated attacks send what docs/robustness.md says that they send."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import torch
@@ -36,6 +38,27 @@ def record_last_round(attack, round_count):
 def test_shift_has_the_strength_in_honest_spreads():
     deviations, _ = record_last_round(ColludingAttack(AttackOptions(attack="shift-constant", strength=0.2), 40), 1)
     np.testing.assert_allclose(np.linalg.norm(deviations, axis=1), [0.2] * 4, rtol=1e-3)
+
+
+def test_whitened_shift_is_shorter_for_the_filter_than_a_plain_one():
+    def measure_sketch_ratio(is_whitened):
+        attack = ColludingAttack(AttackOptions(attack="shift-constant", strength=0.2, is_whitened=is_whitened), 40)
+        simulation = Simulation(replace(SCENARIO, round_count=20), AlgorithmSettings(upload_bits=32), attack)
+        measure_uploads = simulation.measure_uploads
+        rounds = []
+
+        def record_inputs(*arguments):
+            rounds.append(measure_uploads(*arguments))
+            return rounds[-1]
+
+        simulation.measure_uploads = record_inputs
+        for _ in range(14):
+            simulation.run_round()
+        norms = np.linalg.norm(rounds[-1].sketches - rounds[-1].sketches[4:].mean(axis=0), axis=1)
+        return norms[0] / np.median(norms[4:])
+
+    assert measure_sketch_ratio(is_whitened=True) == pytest.approx(0.2, rel=0.1)
+    assert measure_sketch_ratio(is_whitened=False) > 0.3
 
 
 @pytest.mark.parametrize("name", ["split-shift", "scaled-split-shift"])

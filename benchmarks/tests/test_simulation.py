@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 import torch
 
+from benchmarks.simulation.autograd_network import AutogradNetwork
 from benchmarks.simulation.cluster import Attack, Simulation
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario
+from benchmarks.simulation.warm_start import measure_warm_start
 from harness.clusters import LARGE_RUN_SETTINGS
 from harness.torch_training import read_state_dict, run_workers, save_module
 from harness.toy_method import run_with_toys
@@ -156,6 +158,34 @@ def test_filtered_worker_has_no_part_in_the_median_of_the_buffers():
     assert (simulation.statistics == 5).all()
 
 
+def test_autograd_network_agrees_with_the_kernels(monkeypatch):
+    scenario = Scenario(task="cnn", worker_count=4, round_count=2, local_steps=10)
+    settings = msgspec.structs.replace(LARGE_RUN_SETTINGS, **FLOAT32)
+    expected = Simulation(scenario, settings)
+    monkeypatch.setattr("benchmarks.simulation.cluster.create_network", AutogradNetwork)
+    actual = Simulation(scenario, settings)
+    expected.run()
+    actual.run()
+    np.testing.assert_allclose(actual.model, expected.model, atol=1e-3)
+    np.testing.assert_allclose(actual.statistics, expected.statistics, atol=1e-3)
+
+
+def test_warm_start_falls_less_than_three_points_at_the_rate_for_training_from_scratch():
+    scenario = Scenario(task="cnn", worker_count=64, round_count=1500, local_steps=100, pretraining_steps=5000)
+    scores = measure_warm_start(Simulation(scenario, AlgorithmSettings()), round_count=40)
+    assert scores["initial_accuracy"] > 81
+    assert scores["largest_fall"] < 3
+
+
+def test_result_does_not_depend_on_the_process_count():
+    scenario = Scenario(task="cnn", worker_count=10, round_count=4, local_steps=20)
+    simulations = [Simulation(scenario, LARGE_RUN_SETTINGS, process_count=count) for count in (1, 2)]
+    for simulation in simulations:
+        simulation.run()
+    np.testing.assert_array_equal(*(simulation.model for simulation in simulations))
+    np.testing.assert_array_equal(*(simulation.statistics for simulation in simulations))
+
+
 PRINT_MODEL_HASHES = """
 import hashlib, sys
 from pullpush.worker.torch import second_moment
@@ -178,7 +208,7 @@ def test_results_do_not_depend_on_the_state_of_the_kernel_cache(tmp_path):
         return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2], text=True).split()
 
     cold_hashes = compute_model_hashes()
-    assert list(tmp_path.rglob("backprop.train-*.nbc")) and list(tmp_path.rglob("sketch._measure_blocks-*.nbc"))
+    assert list(tmp_path.rglob("backprop.train-*.nbc")) and list(tmp_path.rglob("sketch._measure_tiles_*.nbc"))
     assert compute_model_hashes() == cold_hashes
     # The kernels compile in a constant from another file, so a change of it must not be answered from the cache.
     assert compute_model_hashes("3")[1] != cold_hashes[1]

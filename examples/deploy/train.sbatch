@@ -9,6 +9,7 @@
 # The first three nodes are servers and the others workers. RUN_DIRECTORY must be on a shared file system, and receives
 # the committed rounds and model.safetensors, but no key. Keys stay under LOCAL_DIRECTORY (by default /var/tmp), which must
 # be on each node's own disk: the signing keys on the first node, and on every node its own bundle.
+# Set EVALUATOR to a command, such as "python evaluate.py", for the promotion gate.
 # The job's exit code is that of `pullpush wait`, or 143 if all workers keep failing. To resume a run, submit it again
 # with the same --nodelist; if its deadline has passed, first set a later finish_by in its cluster file.
 set -euo pipefail
@@ -63,7 +64,7 @@ for node in "${servers[@]}"; do
 done
 pullpush check "$directory/cluster.toml" --wait-seconds 300
 
-pullpush wait "$directory/cluster.toml" &
+pullpush wait "$directory/cluster.toml" ${EVALUATOR:+--evaluator "$EVALUATOR"} &
 wait_pid=$!
 { run_workers "$@" || kill "$wait_pid"; } &
 workers_pid=$!

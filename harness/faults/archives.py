@@ -12,9 +12,9 @@ INTERRUPTION_TIMEOUT_SECONDS = 5.0
 """Another fault may keep the archiver from copying anything."""
 
 
-def verify_archive(cluster, expected_round, *, is_complete):
+def verify_archive(cluster, expected_round, *, is_complete, name="archive"):
     """Records what `verify` says of the archive, and what it holds. `is_complete` means that `archive` returned."""
-    directory = cluster.config.resolve_path("archive")
+    directory = cluster.config.resolve_path(name)
     summary = summarize_disk(directory, cluster.config.worker_count)
     replayed_rounds = {stored.round for stored in summary.rounds if stored.replayed_hash}
     defects = [f"round {number}" for number in range(expected_round + 1) if number not in replayed_rounds]

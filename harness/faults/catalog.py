@@ -11,11 +11,11 @@ from dataclasses import dataclass
 
 import psutil
 
-from harness.faults import archives, cluster_files, lost_state
-from harness.faults.cluster_processes import SITES
-from harness.faults.disk import damage_file
+from harness.faults import archives, catch_up, cluster_files, lost_state
+from harness.faults.cluster_processes import RETENTION_ROLE, SITES
+from harness.faults.disk import damage_file, read_first_kept_round
 from harness.faults.hostile import BEHAVIORS, HostileWorker
-from harness.faults.instruments import POINTS
+from harness.faults.instruments import CATCH_UP_POINTS, POINTS
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,7 @@ class FaultKind:
     blocks: str | None = None
     """The `outage` of history.Fault, or `other` if rounds may stop; None if they must go on."""
     needs_network: bool = False
+    needs_retention: bool = False
     lost_copy_count: int = 0
     can_overlap: bool = True
     """Whether it can be injected while other faults are in force."""
@@ -306,6 +307,19 @@ def _resume_deposed_leader(cluster, generator):
     cluster.start(*paused)
 
 
+def _pause_download_past_retention(cluster, generator):
+    """A joining worker stops before its first download, until every replica has deleted what it is about to ask for."""
+    name = generator.choice(cluster.get_names("worker"))
+    cluster.kill(name)
+    cluster.stop_at_point(name, "downloading")
+    cluster.wait_for_rounds(1)
+    joined_round = cluster.head_round
+    directories = list(map(cluster.config.get_data_directory, cluster.get_names("replica")))
+    cluster.wait_until(lambda: min(map(read_first_kept_round, directories)) > joined_round, "its rounds are deleted")
+    yield name
+    cluster.start(name)
+
+
 for _role in ("leader", "coordinator", "aggregator", "replica", "etcd", "etcd leader", "worker"):
     for _action in ("kill", "pause", "restart"):
         _register_kind(f"{_action} {_role}", _break_process, _action, _role, can_overlap="leader" not in _role)
@@ -385,5 +399,18 @@ for _change in ("added", "removed", "replaced"):
     _register_kind(f"{_change} replicas", cluster_files.change_replicas, _change, can_overlap=False)
 _register_kind("interrupted archive", archives.interrupt_archive, resource="archive")
 _register_kind("damaged archive", archives.damage_archive, resource="archive")
+for _point in (None, *CATCH_UP_POINTS):
+    _register_kind(
+        f"power loss empty replica at {_point}" if _point else "empty replica in the majority",
+        catch_up.replace_replica_and_lose_another,
+        _point,
+        lost_copy_count=1,
+        can_overlap=False,
+    )
+for _action in ("kill", "pause", "restart"):
+    _register_kind(f"{_action} retention", _break_process, _action, RETENTION_ROLE, needs_retention=True)
+_register_kind(
+    "pause worker past the retention", _pause_download_past_retention, can_overlap=False, needs_retention=True
+)
 for _behavior in BEHAVIORS:
     _register_kind(HOSTILE_PREFIX + _behavior, _replace_by_hostile_workers, _behavior, can_overlap=False)

@@ -4,7 +4,6 @@ import bisect
 import itertools
 import math
 import re
-import statistics
 from collections import Counter, defaultdict
 
 from harness.faults import marks
@@ -20,6 +19,7 @@ from harness.faults.history import (
     Revoked,
     Sent,
     StatusRead,
+    Vouched,
 )
 from harness.faults.nominal_weights import compute_gain_factors, compute_nominal_weights
 
@@ -33,9 +33,12 @@ _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica", "curren
 
 
 class Evidence:
-    """A history and the disks, indexed for the checks. `clock_error_seconds` bounds how far the clocks disagree."""
+    """A history and the disks, indexed for the checks. `clock_error_seconds` bounds how far the clocks disagree.
 
-    def __init__(self, config, events, disks, clock_error_seconds=0.0):
+    `archive` is the one whose rounds the replicas may delete.
+    """
+
+    def __init__(self, config, events, disks, clock_error_seconds=0.0, archive=None):
         self.config = config
         self.disks = disks
         self.clock_error_seconds = clock_error_seconds
@@ -43,7 +46,8 @@ class Evidence:
         for event in sorted(events, key=lambda event: event.time):
             self.events[type(event)].append(event)
         self.copies = defaultdict(list)
-        for stored in itertools.chain.from_iterable(disk.rounds for disk in disks):
+        self.archived_rounds = archive.rounds if archive else []
+        for stored in itertools.chain(self.archived_rounds, *(disk.rounds for disk in disks)):
             self.copies[stored.round].append(stored)
         self.stored = {
             number: max(copies, key=lambda stored: stored.replayed_hash is not None)
@@ -75,9 +79,14 @@ def check_durability(evidence):
             seen = evidence.first_observed.get(stored.round)
             if disk.replica in final_replicas and (seen is None or stored.model_hash == seen.model_hash):
                 copy_counts[stored.round] += 1
+    first_kept_round = max((disk.first_kept_round for disk in evidence.disks), default=0)
+    archived = {stored.round for stored in evidence.archived_rounds if stored.replayed_hash == stored.model_hash}
     for number in range(evidence.head_round + 1):
         copies = evidence.copies.get(number, [])
-        if (copy_count := copy_counts[number]) < majority:
+        if 0 < number < first_kept_round:
+            if number not in archived:
+                yield f"round {number} was deleted from a replica, but the archive does not reproduce it"
+        elif (copy_count := copy_counts[number]) < majority:
             yield f"round {number} is intact on {copy_count} disks, fewer than {majority}"
         for stored in copies:
             if stored.replayed_hash not in (None, stored.model_hash):
@@ -104,6 +113,15 @@ def check_durability(evidence):
             copy_count = len(set(event.holders) & set(replicas))
             if copy_count + lost_copy_count < _get_majority(replicas):
                 yield f"{event.actor} saw round {number} while it was on {copy_count} disks of {replicas}"
+
+
+def check_claims(evidence):
+    """P1: a ready replica can rebuild its head from its own disk, and reports every earlier round that it lacks."""
+    for claim in evidence.events[Vouched]:
+        if not claim.is_replayable:
+            yield f"{claim.replica} was ready at round {claim.round}, which its disk does not reproduce"
+        if claim.absent_round_count > claim.missing_round_count:
+            yield f"{claim.replica} lacked {claim.absent_round_count} rounds, but reported {claim.missing_round_count}"
 
 
 def check_order(evidence):
@@ -192,10 +210,22 @@ def check_average(evidence):
                 yield f"round {number} gives worker {worker} weights in {weight_range}, but records {expected:.4f}"
         # A worker that restarted may have sent several marks, so each has a lowest and a highest.
         candidates = [stored.marks.get(worker) or sent_marks[number, worker] for worker in stored.contributors]
-        low = statistics.median_low([min(values, default=0) for values in candidates] or [0])
-        high = statistics.median_low([max(values, default=0) for values in candidates] or [0])
+        low, _ = get_median_range([min(values, default=0) for values in candidates] or [0])
+        _, high = get_median_range([max(values, default=0) for values in candidates] or [0])
         if not low <= average.buffer_mark <= high:
             yield f"round {number} has {average.buffer_mark} in a buffer whose median over the contributors is {low}"
+
+
+def get_median_range(values):
+    """Returns the lowest and the highest that a buffer may hold. Up to 64 values, both are the lower median.
+
+    With more, each of four sites sends one value per stride. That moves the result by at most three quarters of a
+    stride per site, and the lower median of those values by half a stride more.
+    """
+    ordered = sorted(values)
+    median_rank = (len(ordered) - 1) // 2
+    rank_error = 0 if len(ordered) <= 64 else int(3.5 * math.ceil(len(ordered) / 32))
+    return ordered[median_rank - rank_error], ordered[median_rank + rank_error]
 
 
 def _is_within_tolerance(value_range, expected):
@@ -343,6 +373,7 @@ def check_coverage(evidence):
 
 CHECKS = (
     check_durability,
+    check_claims,
     check_order,
     check_quorum,
     check_average,

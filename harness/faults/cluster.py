@@ -1,5 +1,6 @@
 """A recorded cluster that a test can break, and the conditions that it can wait for."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from harness.faults.checker import Evidence
 from harness.faults.cluster_processes import ClusterProcesses, copy_disk
-from harness.faults.disk import summarize_disk
+from harness.faults.disk import RETAINED_ARCHIVE_NAME, read_first_kept_round, summarize_disk
 from harness.faults.history import Answered, Crashed, HistoryReader, Observed, StatusRead
 from pullpush import Client
 from pullpush.launcher.etcd.gateway import EtcdGateway
@@ -30,6 +31,14 @@ def set_benchmark_environment():
     """Gives child processes one thread each, and the etcd that `make etcd` installs."""
     os.environ["OMP_NUM_THREADS"] = "1"
     os.environ["PATH"] += os.pathsep + str(Path(__file__).parents[2] / ".tools/etcd/usr/bin")
+
+
+def _is_repaired(path, content):
+    if path.suffix != ".record" and 0 < int(path.name[:8]) < read_first_kept_round(path.parents[1]):
+        return not path.exists()
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes() == content
+    return False
 
 
 class FaultCluster(ClusterProcesses):
@@ -193,7 +202,7 @@ class FaultCluster(ClusterProcesses):
         return self.wait_until(find_leader, "etcd has a leader")
 
     def wait_for_replicas(self):
-        """Returns once every replica is ready and has the rounds that were committed before this call."""
+        """Returns once every replica is ready and has all rounds that were committed before this call."""
         self.poll()
         expected_round = self.head_round
         with Client(self.config.path) as client:
@@ -201,7 +210,10 @@ class FaultCluster(ClusterProcesses):
             def is_caught_up():
                 statuses = client.get_replica_statuses().values()
                 return all(
-                    status and status.is_ready and status.head and status.head.round >= expected_round
+                    status
+                    and status.is_ready
+                    and status.head_round >= max(expected_round, 0)
+                    and not status.missing_round_count
                     for status in statuses
                 )
 
@@ -217,7 +229,7 @@ class FaultCluster(ClusterProcesses):
 
     def wait_for_repairs(self):
         for path, content in self.damaged_files.items():
-            self.wait_until(lambda: path.exists() and path.read_bytes() == content, f"{path} is repaired")  # noqa: B023
+            self.wait_until(functools.partial(_is_repaired, path, content), f"{path} is repaired")
         self.damaged_files = {}
 
     def wait_until_healthy(self):
@@ -243,4 +255,5 @@ class FaultCluster(ClusterProcesses):
         self.poll()
         directories = map(self.config.get_data_directory, self.get_names("replica"))
         disks = [summarize_disk(directory, self.config.worker_count) for directory in directories]
-        return Evidence(self.config, self.events, disks)
+        archive = summarize_disk(self.config.resolve_path(RETAINED_ARCHIVE_NAME), self.config.worker_count)
+        return Evidence(self.config, self.events, disks, archive=archive)

@@ -27,6 +27,8 @@ from pullpush.transport.certificate_authority import create_credentials
 
 SITES = ("a", "b", "c", "d")
 READER_SITES = ("a", "c", "d")
+RETENTION_ROLE = "retention"
+"""Follows the run into an archive, and makes the replicas delete every round that they can."""
 
 
 def _plan_servers(hosts, ports, use_etcd, aggregator_count, replica_count):
@@ -80,6 +82,8 @@ class ClusterProcesses:
         is_uniform=False,
         use_etcd=True,
         rule="spectral",
+        has_retention=False,
+        download_bits=3,
         **run_settings,
     ):
         self._ports = PortReservations()
@@ -88,7 +92,9 @@ class ClusterProcesses:
         sizes = {site: shard_sizes[index * workers_per_site :][:workers_per_site] for index, site in enumerate(SITES)}
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
-            algorithm=msgspec.structs.replace(LARGE_RUN_SETTINGS, rule=rule),
+            algorithm=msgspec.structs.replace(
+                LARGE_RUN_SETTINGS, rule=rule, upload_bits=2, download_bits=download_bits
+            ),
             servers=_plan_servers(hosts, self._ports, use_etcd, aggregator_count, replica_count),
             workers=tuple(
                 WorkerGroup(host=hosts[site], site=site, count=workers_per_site, shard_sizes=sizes[site] or None)
@@ -106,6 +112,9 @@ class ClusterProcesses:
         self.sites = {name: server.site for name, server in config.servers.items()}
         self.sites |= {f"worker-{index}": site for index, site in enumerate(config.worker_sites)}
         self.sites |= {f"reader-{index}": site for index, site in enumerate(READER_SITES)}
+        self.has_retention = has_retention
+        if has_retention:
+            self.sites[f"{RETENTION_ROLE}-0"] = SITES[-1]
         self.replica_specs = {server.name: server for server in config.get_servers("replica")}
         self.committed_config = config
         """The operator's cluster file before any change of the replicas that is under way."""

@@ -15,9 +15,10 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
-from pullpush.server.coordinator import attempt
+from pullpush.server.coordinator import attempt, rule_state
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.repair import RepairingSource
 from pullpush.storage import replica_source
 from pullpush.worker import array_worker
 from pullpush.worker.array_worker import ArrayWorker
@@ -26,6 +27,23 @@ from pullpush.worker.committed_model import CommittedModel
 
 def skip_fsync(name):
     os.fsync = lambda descriptor: None
+
+
+def overstate_skip(name):
+    """A replica that skips stores no snapshot, and forgets that it lacks the earlier rounds."""
+    apply_skip = Chain._apply_skip
+
+    def apply_and_forget(self, skip):
+        apply_skip(self, skip)
+        self.missing_rounds.clear()
+        for path in self.store.rounds_directory.glob("*.snapshot*"):
+            path.unlink()
+
+    async def skip_scrub(*arguments):
+        return None
+
+    Chain._apply_skip = apply_and_forget
+    RepairingSource.scrub_rounds = skip_scrub
 
 
 def skip_fencing(name):
@@ -102,6 +120,22 @@ def keep_refused_work(name):
     CommittedModel.advance_to = lambda self, head, is_included=False: advance_to(self, head, True)
 
 
+def keep_refused_residual(name):
+    """Worker 0 names a wrong parent in every other round, and keeps the quantization residual of that update."""
+    begin_round = ArrayWorker.begin_round
+
+    def begin_with_residual(self):
+        residual = self._consensus._residual.copy()
+        current = begin_round(self)
+        self._consensus._residual[:] = residual
+        if current and current.number % 2 == 0:
+            current = self._round = dataclasses.replace(current, parent_hash=self.verified_commit.parent_hash)
+        return current
+
+    if name == "worker-0":
+        ArrayWorker.begin_round = begin_with_residual
+
+
 def ignore_shard_cap(name):
     """The leader weighs by the uncapped sizes, and the workers do not scale their drift gain."""
     attempt.compute_shard_weights = lambda settings, shard_sizes: shard_sizes
@@ -116,6 +150,11 @@ def lower_quorum(name):
 def accept_one_replica(name):
     if name.startswith("coordinator"):
         ReplicaSets.has_majority = lambda self, names: bool(names)
+
+
+def treat_fleet_as_large(name):
+    """The rule state is stored in checkpoints, as for more than MAX_PREPARED_WORKER_COUNT workers."""
+    rule_state.MAX_PREPARED_WORKER_COUNT = 0
 
 
 def delay_loading(name):

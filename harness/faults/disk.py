@@ -14,6 +14,7 @@ from harness.faults import marks
 from harness.faults.history import Membership
 from harness.faults.marks import Average
 
+RETAINED_ARCHIVE_NAME = "retained"
 _BLOCK_BYTES = 4 * marks.BLOCK_SIZE
 
 
@@ -34,7 +35,7 @@ class StoredRound(Struct, kw_only=True):
     average: Average | None = None
     """None for a model that really trains, whose updates the rule may clip."""
     replayed_hash: str | None = None
-    """None if an earlier round on this disk is missing or damaged."""
+    """None if this disk lacks a snapshot, or a round since that snapshot, to rebuild this one from."""
     probe: list[float] | None = None
 
 
@@ -44,6 +45,7 @@ class DiskSummary(Struct):
     damaged_files: list[str]
     wrong_snapshots: list[str]
     """Snapshots with a valid digest whose content differs from the replayed state."""
+    first_kept_round: int = 0
 
 
 def read_checked(path):
@@ -80,8 +82,14 @@ def read_last_position(directory):
     return 0, -1
 
 
+def read_first_kept_round(directory):
+    """Returns the round before which a replica has been told to keep only round 0 and the records."""
+    text = read_checked(directory / "retention")
+    return json.loads(text)["first"][0] if text else 0
+
+
 def read_revoked(directory):
-    return set(json.loads(read_checked(directory / "revoked") or "[]"))
+    return set(json.loads(read_checked(directory / "decisions") or "{}").get("revoked", []))
 
 
 def _parse_membership(fields):
@@ -103,16 +111,18 @@ def _get_views(data, specs, alignment):
 
 
 class _Replay:
-    """The state of a marked model with 8-bit aggregates, float32 parameters, and no tied or frozen tensors."""
+    """The state of a marked model with quantized aggregates, float32 parameters, and no tied or frozen tensors."""
 
     def __init__(self, manifest):
-        assert manifest["download_bits"] == 8
+        self.bits = manifest["download_bits"]
+        assert self.bits in (3, 4, 8)
         self.parameter_specs = [spec for spec in manifest["tensors"] if spec.get("kind") != "buffer"]
         buffer_specs = (spec for spec in manifest["tensors"] if spec.get("kind") == "buffer")
         self.buffer_specs = sorted(buffer_specs, key=lambda spec: spec["dtype"])
         block_count = sum(_get_padded_size(spec, _BLOCK_BYTES) for spec in self.parameter_specs) // _BLOCK_BYTES
         slice_count = manifest["slice_count"]
-        bounds = [block_count * index // slice_count for index in range(slice_count + 1)]
+        padded_count = block_count + manifest.get("channel_block_count", 0)
+        bounds = [*(padded_count * index // slice_count for index in range(slice_count)), block_count]
         self.slices = [slice(*pair) for pair in itertools.pairwise(bounds)]
         self.parameters, self.velocity, self.update = np.zeros((3, block_count, marks.BLOCK_SIZE), np.float32)
         self.buffers = bytes(sum(_get_padded_size(spec, 8) for spec in self.buffer_specs))
@@ -125,21 +135,38 @@ class _Replay:
                 self.parameters[rows].flat = np.frombuffer(part, "<f4")
         self.buffers = buffers or self.buffers
 
+    def load_snapshot(self, prefix):
+        """Returns whether a round after round 0 has an intact snapshot. It sets the state then."""
+        *parts, buffers = (read_checked(Path(f"{prefix}{index}")) for index in range(len(self.slices) + 1))
+        if buffers is None or None in parts:
+            return False
+        for rows, part in zip(self.slices, parts, strict=True):
+            self.parameters[rows], self.velocity[rows] = np.frombuffer(part, "<f4").reshape(2, -1, marks.BLOCK_SIZE)
+        self.buffers = buffers
+        return True
+
     def split_tensors(self, blocks):
         parameters = _get_views(blocks, self.parameter_specs, _BLOCK_BYTES)
         return parameters | _get_views(self.buffers, self.buffer_specs, 8)
 
     def decode_aggregate(self, data, expected_hashes):
         """Sets `update` and `buffers`. Returns whether `data` matches the record's hashes."""
-        sizes = [(rows.stop - rows.start) * (4 + marks.BLOCK_SIZE) for rows in self.slices]
+        sizes = [(rows.stop - rows.start) * (4 + marks.BLOCK_SIZE * self.bits // 8) for rows in self.slices]
         offsets = [0, *itertools.accumulate(sizes), len(data)]
         parts = [memoryview(data)[first:end] for first, end in itertools.pairwise(offsets)]
         if [blake3.blake3(part).hexdigest() for part in parts] != expected_hashes:
             return False
         for rows, part in zip(self.slices, parts, strict=False):
             scales = np.frombuffer(part, "<f4", rows.stop - rows.start)
-            codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(-1, marks.BLOCK_SIZE)
-            np.multiply(codes.astype(np.float32) - np.float32(128), scales[:, None], out=self.update[rows])
+            codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(len(scales), -1)
+            if self.bits == 3:
+                low, middle, high = np.hsplit(codes.astype(np.uint32), 3)
+                words = low | middle << 8 | high << 16
+                codes = np.hstack([words >> shift & 7 for shift in range(0, 24, 3)])
+            elif self.bits == 4:
+                codes = np.hstack([codes & 15, codes >> 4])
+            levels = codes.astype(np.float32) - np.float32(2 ** (self.bits - 1))
+            np.multiply(levels, scales[:, None], out=self.update[rows])
         self.buffers = bytes(parts[-1])
         return True
 
@@ -157,8 +184,11 @@ class _Replay:
 
 
 def summarize_disk(directory, worker_count):
-    """Verifies every file of a stopped replica, replays its rounds from round 0, and decodes their marks."""
-    summary = DiskSummary(directory.name, [], [], [])
+    """Verifies every file of a stopped replica, replays its rounds, and decodes their marks.
+
+    The replay starts at round 0, and after a missing round again at the next snapshot.
+    """
+    summary = DiskSummary(directory.name, [], [], [], read_first_kept_round(directory))
     replay = None
     replayed_round = -1
     for path in sorted(directory.glob("rounds/*.record")):
@@ -193,9 +223,11 @@ def summarize_disk(directory, worker_count):
                 stored.average = marks.measure_average(update, worker_count, number, stored.marks)
         else:
             replay.load_initial_snapshot(path.with_name(f"{prefix}.snapshot"))
-        if number == replayed_round + 1:
-            replayed_round = number
+        is_next = number == replayed_round + 1
+        if is_next:
             replay.apply_update(commit)
+        if is_next or replay.load_snapshot(path.with_name(f"{prefix}.snapshot")):
+            replayed_round = number
             model = replay.split_tensors(replay.parameters)
             stored.replayed_hash = marks.hash_model(model)
             stored.probe = marks.get_probe(model)

@@ -2,7 +2,9 @@
 
 import time
 
-from harness.faults.archives import complete_archive
+from harness.faults.archives import complete_archive, verify_archive
+from harness.faults.cluster_processes import RETENTION_ROLE
+from harness.faults.disk import RETAINED_ARCHIVE_NAME
 from harness.faults.history import Fault
 from harness.faults.injector import OVERLAP_PREFIX, inject_fault
 from harness.faults.instruments import POINTS
@@ -36,4 +38,8 @@ def finish_run_under_power_loss(cluster, generator):
     cluster.start(*servers)
     cluster.recorder.record(Fault(kind=f"{OVERLAP_PREFIX}final round at {point}", target="all", started_at=started_at))
     cluster.wait_for_run_end()
-    complete_archive(cluster)
+    if cluster.has_retention:
+        cluster.wait_for_exit(*cluster.get_names(RETENTION_ROLE))
+        verify_archive(cluster, cluster.head_round, is_complete=True, name=RETAINED_ARCHIVE_NAME)
+    else:
+        complete_archive(cluster)

@@ -95,6 +95,8 @@ def _run_process(launch, control):
         workload.run_worker(config, history_directory, int(index), *options)
     elif role == "reader":
         workload.run_reader(config, history_directory, launch.name, READ_INTERVAL_SECONDS)
+    elif role == "retention":
+        workload.run_retention(config)
     elif role == "archiver":
         workload.run_archiver(config)
     else:

@@ -102,6 +102,16 @@ class ArchiveVerified(Event):
     error: str | None = None
 
 
+class Vouched(Event, kw_only=True):
+    """A replica reported that it was ready at `round`. The last two fields are from its disk, a moment later."""
+
+    replica: str
+    round: int
+    missing_round_count: int
+    is_replayable: bool
+    absent_round_count: int
+
+
 class StatusRead(Event, kw_only=True):
     leader: str = ""
     has_head: bool = True
@@ -129,7 +139,17 @@ class Fault(Event):
 
 
 _DECODER = msgspec.json.Decoder(
-    Observed | Sent | Answered | Finished | Revoked | Configured | ArchiveVerified | StatusRead | Crashed | Fault
+    Observed
+    | Sent
+    | Answered
+    | Finished
+    | Revoked
+    | Configured
+    | ArchiveVerified
+    | Vouched
+    | StatusRead
+    | Crashed
+    | Fault
 )
 
 

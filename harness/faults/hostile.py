@@ -96,7 +96,7 @@ class HostileWorker:
         if channel := self._slicing.get_channel(index):
             return bytes(channel.size)
         values = np.full(self._slicing.get_value_count(index), value, np.float32)
-        return encode(values, self._config.algorithm.upload_bits).tobytes()
+        return encode(values, self._slicing.manifest.get_algorithm(self._config).upload_bits).tobytes()
 
     async def _upload(self, index, value=1.0, **changes):
         payload = self._create_payload(index, value)

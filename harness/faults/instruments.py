@@ -1,5 +1,6 @@
 """Test-only patches that a forked server or worker applies to itself: fault points, clocks and disks."""
 
+import asyncio
 import contextlib
 import ctypes
 import errno
@@ -18,7 +19,10 @@ from pullpush.server.commit_log.etcd import EtcdLog
 from pullpush.server.coordinator import leader, pacing
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.recovery import RunState
+from pullpush.server.replica import skip
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.history import History
+from pullpush.storage.sources import Source
 from pullpush.storage.store import Store
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.downloader import Downloader
@@ -50,6 +54,13 @@ POINTS = {
     },
 }
 """The points that every round passes, by role. At `streaming`, a reply has sent its first chunk."""
+CATCH_UP_POINTS = {
+    "snapshot loaded": ("after", Source, "load_snapshot"),
+    "writing": ("before", skip._WriteBehindSource, "wait_for_writes"),
+    "skipped": ("before", Chain, "_apply_skip"),
+    "copying": ("after", History, "_copy_round"),
+}
+"""The points that an empty replica passes in a long run."""
 
 # Two unused permission bits tell what a power loss would keep. They follow the inode through renames and copies.
 _CONTENT_SYNCED = stat.S_IXUSR
@@ -64,6 +75,7 @@ class Control(ctypes.Structure):
         ("wall_offset_seconds", ctypes.c_double),
         ("monotonic_offset_seconds", ctypes.c_double),
         ("is_disk_full", ctypes.c_bool),
+        ("is_history_held", ctypes.c_bool),
         ("is_next_round_final", ctypes.c_bool),
     )
 
@@ -78,8 +90,22 @@ def install_instruments(role, control):
         time.time = lambda: read_wall_clock() + control.wall_offset_seconds
     if role == "replica":
         _track_synced_files(control)
+        _add_history_switch(control)
+        for name, point in CATCH_UP_POINTS.items():
+            _add_point(control, name, *point)
     if role == "coordinator":
         _add_final_round_switch(control)
+
+
+def _add_history_switch(control):
+    copy_missing_rounds = History.copy_missing_rounds
+
+    async def copy_unless_held(self):
+        while control.is_history_held:
+            await asyncio.sleep(0.05)
+        await copy_missing_rounds(self)
+
+    History.copy_missing_rounds = copy_unless_held
 
 
 def _add_final_round_switch(control):

@@ -18,6 +18,15 @@ def _get_hosts(cluster):
     return {host[0]: list(filter(None, host)) for host in hosts if host[0] in cluster.config.servers}
 
 
+def _list_history_files(directory):
+    """Returns the names that show which rounds a replica has: the records, and the snapshot of round 0."""
+    return {
+        path.name
+        for pattern in ("*.record", "00000000.*.snapshot*[0-9]")
+        for path in directory.glob(f"rounds/{pattern}")
+    }
+
+
 def _list_redundant_replicas(cluster, generator):
     """Returns, in random order, replicas that can all lose their disks. Every replica must be killed or paused."""
     directories = {name: cluster.config.get_data_directory(name) for name in _get_hosts(cluster)}
@@ -28,6 +37,11 @@ def _list_redundant_replicas(cluster, generator):
     kept_names = {max(intact_names, key=positions.get)}
     if max(positions.values()) > max(map(positions.get, kept_names)):
         kept_names.add(max(names, key=positions.get))
+    # The newest replica may have started from a snapshot, and still be copying the rounds before it.
+    history = {name: _list_history_files(directories[name]) for name in names}
+    for name in sorted(names, key=lambda name: len(history[name]), reverse=True):
+        if history[name].difference(*(history[kept_name] for kept_name in kept_names)):
+            kept_names.add(name)
     revoked_counts = {name: len(read_revoked(directories[name])) for name in names}
     if max(revoked_counts.values()) > max(map(revoked_counts.get, kept_names)):
         kept_names.add(max(names, key=revoked_counts.get))

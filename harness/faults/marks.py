@@ -6,6 +6,8 @@ into all other mark blocks. The magnitudes vary, so that quantization leaves a r
 were kept, it would appear in the same block one round later. The rest of each tensor gets the same update from
 every worker, with a random sign per block, so that a misplaced segment shows. One buffer holds the mark too.
 
+A value is about +1 or -2 amplitudes. Those are levels of the shortest code, so every encoding keeps them exactly.
+
 A model that really trains carries one such tensor beside its own, scaled down so far that it cannot affect the weights.
 """
 
@@ -24,9 +26,9 @@ GARBLED = -1
 MIN_VISIBLE_WEIGHT = 1e-3
 """The smallest detectable part of an equal share of the average."""
 
-_MAGNITUDES = (AMPLITUDE * np.random.default_rng(0).uniform(0.5, 1, BLOCK_SIZE)).astype(np.float32)
-# Exact at 4 bits. One value alone sets the scale: with ties, error feedback doubles rounding errors in every round.
-_SHARED_MAGNITUDES = AMPLITUDE * np.float32([1] + [6 / 7] * (BLOCK_SIZE - 1))
+_LEVELS = np.float32([-2, 1])
+"""Of a clear and of a set bit."""
+_MAGNITUDES = (AMPLITUDE * np.random.default_rng(0).uniform(0.98, 1.02, BLOCK_SIZE)).astype(np.float32)
 _SCALES = dict.fromkeys(TENSOR_NAMES, 1.0) | {EMBEDDED_NAME: 2.0**-24}
 
 
@@ -54,15 +56,20 @@ def _iterate_shared_updates(tensors, worker_count, round_number):
     generator = np.random.default_rng(round_number)
     for name, scale in _get_scales(tensors).items():
         blocks = tensors[name][PHASE_COUNT * worker_count :]
-        block_signs, value_signs = (generator.choice(np.float32([-1, 1]), size) for size in blocks.shape)
-        yield blocks, np.outer(block_signs, scale * _SHARED_MAGNITUDES * value_signs)
+        block_signs = generator.choice(np.float32([-1, 1]), len(blocks))
+        yield blocks, np.outer(block_signs, scale * AMPLITUDE * generator.choice(_LEVELS, BLOCK_SIZE))
+
+
+def _divide_by_levels(blocks):
+    """Returns, for each value of marked blocks, the weight of the mark that has its sign."""
+    return blocks / (np.where(blocks > 0, _LEVELS[1], _LEVELS[0]) * _MAGNITUDES)
 
 
 def add_update(tensors, worker_count, worker, round_number, mark, factor=1.0):
     """Adds one worker's update, times `factor`, to `tensors` in place."""
-    signs = np.tile((mark >> np.arange(32) & 1) * 2 - 1, BLOCK_SIZE // 32).astype(np.float32)
+    levels = np.tile(_LEVELS[mark >> np.arange(32) & 1], BLOCK_SIZE // 32)
     for name, scale in _get_scales(tensors).items():
-        tensors[name][round_number % PHASE_COUNT * worker_count + worker] += factor * scale * signs * _MAGNITUDES
+        tensors[name][round_number % PHASE_COUNT * worker_count + worker] += factor * scale * levels * _MAGNITUDES
     for blocks, update in _iterate_shared_updates(tensors, worker_count, round_number):
         blocks += factor * update
     tensors["round_count"] += 1
@@ -86,7 +93,7 @@ def decode_marks(aggregate, worker_count, round_number):
     current = blocks[:, round_number % PHASE_COUNT]
     codes = (current > 0).reshape(len(scales), worker_count, -1, 32) @ (1 << np.arange(32))
     # A sum of two different updates has magnitudes out of proportion, even where the signs are those of one.
-    ratios = np.abs(current) / _MAGNITUDES
+    ratios = _divide_by_levels(current)
     is_clean = (codes == codes[..., :1]).all(axis=-1) & (ratios.min(axis=-1) > 0.6 * ratios.max(axis=-1))
     codes = np.where(is_present[:, round_number % PHASE_COUNT], np.where(is_clean, codes[..., 0], GARBLED), ABSENT)
     marks = {worker: sorted(set(column)) for worker, column in enumerate(codes.T.tolist()) if any(column)}
@@ -104,9 +111,9 @@ def measure_average(aggregate, worker_count, round_number, workers):
     for blocks, update in _iterate_shared_updates(aggregate, worker_count, round_number):
         bounds += _get_range(blocks / update)
     first_block = round_number % PHASE_COUNT * worker_count
-    # Quantization keeps the largest magnitude of a block.
-    peaks = np.stack([np.abs(aggregate[name][first_block:][:worker_count]).max(axis=1) for name in TENSOR_NAMES])
-    weight_ranges = {worker: _get_range(peaks[:, worker] / _MAGNITUDES.max()) for worker in workers}
+    blocks = np.stack([aggregate[name][first_block:][:worker_count] for name in TENSOR_NAMES])
+    weights = _divide_by_levels(blocks).mean(axis=-1, dtype=np.float64)
+    weight_ranges = {worker: _get_range(weights[:, worker]) for worker in workers}
     return Average(_get_range(bounds), weight_ranges, int(aggregate["worker_mark"][0]))
 
 

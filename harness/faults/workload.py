@@ -11,10 +11,10 @@ import numpy as np
 from safetensors.numpy import load_file
 
 from harness.faults import marks
-from harness.faults.disk import list_holders
+from harness.faults.disk import RETAINED_ARCHIVE_NAME, list_holders
 from harness.faults.history import Answered, Crashed, Finished, Observed, Recorder, Sent, StatusRead
 from pullpush import ArrayWorker, Client
-from pullpush.errors import RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, RunFailedError, UnavailableError
 
 LATE_PROBABILITY = 0.01
 DIVERGENCE_PROBABILITY = 0.005
@@ -100,9 +100,10 @@ def _finish_round(worker, step_count, identity):
     )
     if outcome.is_included and worker.verified_commit.round == answer.round:
         config = worker.config
-        peak_index = np.abs(update).argmax()
-        increment = correction[peak_index] - worker.algorithm.drift_decay * previous[peak_index]
-        answer.correction_step = float(increment / update[peak_index]) * config.run.local_steps / step_count
+        is_marked = update != 0
+        increments = correction[is_marked] - worker.algorithm.drift_decay * previous[is_marked]
+        mean_step = float(np.mean(increments / update[is_marked], dtype=np.float64))
+        answer.correction_step = mean_step * config.run.local_steps / step_count
     return answer
 
 
@@ -124,6 +125,11 @@ def run_archiver(config):
         with contextlib.suppress(UnavailableError), Client(config.path, timeout_seconds=5) as client:
             client.archive(config.resolve_path("archive"))
             return
+
+
+def run_retention(config):
+    with Client(config.path, timeout_seconds=5) as client:
+        client.archive(config.resolve_path(RETAINED_ARCHIVE_NAME), follow=True, keep_rounds=1)
 
 
 def run_reader(config, history_directory, name, interval_seconds):
@@ -150,7 +156,15 @@ def run_reader(config, history_directory, name, interval_seconds):
     def reread_model(client):
         head_round = client.get_head().round
         number = random.choice([head_round, random.randint(0, head_round)])
-        recorder.record(Observed(source="model", round=number, model_hash=marks.hash_model(client.get_model(number))))
+        try:
+            model_hash = marks.hash_model(client.get_model(number))
+        except ConfigError as error:
+            if RETAINED_ARCHIVE_NAME not in str(error):
+                raise
+            # No timeout or retry: a round that the replicas refuse must be readable there.
+            with Client(config.resolve_path(RETAINED_ARCHIVE_NAME)) as archive:
+                model_hash = marks.hash_model(archive.get_model(number))
+        recorder.record(Observed(source="model", round=number, model_hash=model_hash))
 
     def follow_commits(client):
         for record in client.follow_commits():

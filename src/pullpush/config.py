@@ -16,7 +16,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta, Struct
 
-from pullpush.algorithm.settings import AUTO, AlgorithmSettings, Auto, SecondMoment
+from pullpush.algorithm.settings import AUTO, AlgorithmSettings, Auto, DownloadBits, SecondMoment, UploadBits
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
 
@@ -24,6 +24,7 @@ CLUSTER_FILE_NAME = "cluster.toml"
 MAX_WORKER_COUNT = 4096
 
 Role = Literal["coordinator", "aggregator", "replica", "etcd"]
+GateMode = Literal["auto", "required", "off"]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?\Z")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Count = Annotated[int, Meta(ge=1)]
@@ -41,11 +42,21 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     quorum: Count | None = None
     deadline_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     finish_by: Annotated[datetime, Meta(tz=True)] | None = None
+    step_timeout_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"
     initial_model: str = "initial.safetensors"
     revoked_workers: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
+
+
+class GateSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The `[gate]` table: when the evaluations of a run reject its model."""
+
+    mode: GateMode = "auto"
+    margin: Annotated[float, Meta(ge=0, le=1e15)] | None = None
+    site_margin: Annotated[float, Meta(ge=0, le=1e15)] | None = None
+    timeout_seconds: Annotated[float, Meta(ge=0, le=1e6)] = 1800.0
 
 
 class ServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -75,13 +86,24 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     run: RunSettings
     algorithm: AlgorithmSettings = AlgorithmSettings()
+    gate: GateSettings = GateSettings()
     servers: tuple[ServerSpec, ...]
     workers: tuple[WorkerGroup, ...]
+
+    @classmethod
+    def from_builtins(cls, document: dict[str, Any], source: str) -> "ClusterFile":
+        """Converts parsed TOML. Raises ConfigError, naming `source` and the field."""
+        try:
+            return msgspec.convert(document, cls)
+        except msgspec.ValidationError as error:
+            raise ConfigError(f"{source}: {_explain_validation_error(str(error))}") from None
 
     def save(self, path: Path) -> None:
         """Writes the document as TOML, atomically because running servers reread the file."""
         document = msgspec.to_builtins(self, builtin_types=[datetime])
         document["run"] = {key: value for key, value in document["run"].items() if value is not None}
+        if not document["gate"]:
+            del document["gate"]
         # Written as [[tables]], never inline, so that a user can append more.
         entries = [
             f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in ("servers", "workers") for entry in document.pop(key)
@@ -109,11 +131,9 @@ class Config:
         try:
             if not (text := Path(path).read_text(encoding="utf-8-sig")):
                 raise ConfigError(f"{path} is empty; if a power loss cut its copy short, copy the whole bundle again")
-            document = msgspec.convert(_upgrade_keys(tomllib.loads(text)), ClusterFile)
+            document = ClusterFile.from_builtins(_upgrade_keys(tomllib.loads(text)), str(path))
         except OSError as error:
             raise ConfigError(f"{path}: {error.strerror}") from None
-        except msgspec.ValidationError as error:
-            raise ConfigError(f"{path}: {_explain_validation_error(str(error))}") from None
         except UnicodeDecodeError as error:
             raise ConfigError(f"{path}: not UTF-8 ({error}); save it in that encoding") from None
         except tomllib.TOMLDecodeError as error:
@@ -196,6 +216,8 @@ class Config:
             return f"run.revoked_workers has {last_revoked}, but the worker indices are 0 to {self.worker_count - 1}"
         if (remaining_count := self.worker_count - len(self.revoked_workers)) < self.quorum:
             return f"run.revoked_workers leaves {remaining_count} workers for a quorum of {self.quorum}; add workers"
+        if run.finish_by and not 1970 <= run.finish_by.year < 9999:  # Otherwise its conversion to UTC can overflow.
+            return f"run.finish_by = {run.finish_by.isoformat()}; use a year from 1970 to 9998"
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if not (text := getattr(run, field)) or re.search(r"[\x00-\x1f]", text):
                 return f"run.{field} = {text!r}; use a path that is not empty and has no control character"
@@ -256,13 +278,25 @@ def _quote_invalid_line(text: str, message: str) -> str:
 def _explain_validation_error(message: str) -> str:
     message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
-        tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
+        tables = {
+            "run": RunSettings,
+            "algorithm": AlgorithmSettings,
+            "gate": GateSettings,
+            "servers": ServerSpec,
+            "workers": WorkerGroup,
+        }
         fields = tables.get(unknown[2], ClusterFile).__struct_fields__
         return f"{message}; {_suggest_choice(unknown[1], fields)}"
     if invalid := re.search(r"Invalid enum value '?(.*?)'? - at `.*\.(\w+)`", message):
-        if invalid[2] in ("outer_rate", "outer_momentum", "drift_gain", "drift_decay"):
+        if invalid[2] in ("outer_rate", "outer_momentum", "drift_gain", "drift_decay", "step_damping"):
             return f'{message}; use a number without quotes, or "{AUTO}"'
-        field_types = get_type_hints(AlgorithmSettings) | {"role": Role, "second_moment": Literal[SecondMoment, Auto]}
+        field_types = get_type_hints(AlgorithmSettings) | {
+            "role": Role,
+            "mode": GateMode,
+            "second_moment": Literal[SecondMoment, Auto],
+            "upload_bits": Literal[UploadBits, Auto],
+            "download_bits": Literal[DownloadBits, Auto],
+        }
         choices = get_args(field_types[invalid[2]])
         return f"{message}; {_suggest_choice(invalid[1], list(map(str, choices)))}"
     hints = {

@@ -15,8 +15,20 @@ class ConfigError(PullPushError):
         record_config_error(str(self))
 
 
+class DeletedRoundError(ConfigError):
+    """The replicas have deleted a round. `archive` is the directory or the URL that holds it."""
+
+    def __init__(self, message: str, archive: str) -> None:
+        super().__init__(message)
+        self.archive = archive
+
+
 class UnavailableError(PullPushError):
     """A server, or a majority of them, did not answer. Trying again may succeed."""
+
+
+class DiskFullError(UnavailableError):
+    """A server waits for space on its disk."""
 
 
 class IntegrityError(PullPushError):
@@ -46,6 +58,10 @@ class OverdueError(PullPushError):
 
 class DegradedRunError(PullPushError):
     """The run finished, but most of its schedule was skipped or a site was absent from most rounds."""
+
+
+class RejectedModelError(PullPushError):
+    """The evaluations show that the model is worse than an earlier one of its run, or they are incomplete."""
 
 
 class WorkerConfigError(ConfigError):

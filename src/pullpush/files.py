@@ -1,7 +1,9 @@
 """Atomic, durable and checksummed files."""
 
+import errno
 import os
 import secrets
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -57,12 +59,35 @@ def write_durably(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o666
     sync_directory(path.parent)
 
 
-def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
-    """Writes the pieces durably, followed by their BLAKE3 digest."""
+def get_free_bytes(path: Path) -> int:
+    """Returns the free space on the disk that holds `path`, or that would if it existed."""
+    return shutil.disk_usage(next(filter(Path.exists, (path, *path.absolute().parents)))).free
+
+
+def is_disk_full(error: OSError) -> bool:
+    """Returns whether a write failed for lack of space."""
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def append_digest(pieces: Sequence[Bytes | bytes]) -> list[Bytes | bytes]:
+    """Returns the pieces, followed by their BLAKE3 digest."""
     digest = blake3()
     for piece in pieces:
         digest.update(np.frombuffer(piece, np.uint8).data)
-    write_durably(path, [*pieces, digest.digest()])
+    return [*pieces, digest.digest()]
+
+
+def remove_digest(content: Bytes, file_name: str) -> Bytes:
+    """Returns `content` without its digest. Raises IntegrityError if that does not match."""
+    payload = content[:-_DIGEST_SIZE]
+    if blake3(payload.data).digest() != content[-_DIGEST_SIZE:].tobytes():
+        raise IntegrityError(f"{file_name} does not match its checksum")
+    return payload
+
+
+def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+    """Writes the pieces durably, followed by their BLAKE3 digest."""
+    write_durably(path, append_digest(pieces))
 
 
 def read_range(path: Path, offset: int = 0, size: int = -1) -> Bytes:
@@ -75,8 +100,4 @@ def read_range(path: Path, offset: int = 0, size: int = -1) -> Bytes:
 
 def read_checked(path: Path) -> Bytes:
     """Returns what `write_checked` wrote. Raises IntegrityError if the file is missing or damaged."""
-    content = read_range(path)
-    payload = content[:-_DIGEST_SIZE]
-    if blake3(payload.data).digest() != content[-_DIGEST_SIZE:].tobytes():
-        raise IntegrityError(f"{path} does not match its checksum")
-    return payload
+    return remove_digest(read_range(path), str(path))

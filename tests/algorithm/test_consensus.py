@@ -12,6 +12,7 @@ ZEROS = np.zeros(SIZE, np.float32)
 
 
 def create_state(gain_factor=1.0, **settings):
+    settings.setdefault("upload_bits", 4)
     resolved = resolve_settings(AlgorithmSettings(**settings), worker_count=256, round_count=300, local_steps=500)
     return ConsensusState(resolved, np.array([0, 1]), gain_factor)
 
@@ -56,11 +57,12 @@ def test_offset_is_not_part_of_the_update():
     assert state.start.any()
 
 
-def test_refused_work_reaches_no_later_round():
-    state = create_state()
+@pytest.mark.parametrize("bits", [2, 4])
+def test_refused_work_reaches_no_later_round(bits):
+    state = create_state(upload_bits=bits)
     model = draw_vector(1)
-    upload_change(state, draw_vector(0))
-    assert not upload_change(state, ZEROS, model=model).any()
+    upload_change(state, draw_vector(0), bits=bits)
+    assert not upload_change(state, ZEROS, bits=bits, model=model).any()
     np.testing.assert_array_equal(state.start, model)
     assert not state.correction.any()
 
@@ -83,21 +85,21 @@ def test_tensor_with_zero_learning_rate_gets_no_correction():
     assert state.correction[BLOCK_SIZE:].all()
 
 
-def measure_largest_correction(rate_sums, *, restart_round=None, disturbance=0.0):
+def measure_largest_correction(rate_sums, *, bits=4, restart_round=None, disturbance=0.0):
     """Two workers have constant gradients of unit variance. Returns the largest correction of any round.
 
     `disturbance` scales a change of worker 0's model that is independent of the learning rate, as a projection is.
     """
-    states = [create_state(), create_state()]
+    states = [create_state(upload_bits=bits), create_state(upload_bits=bits)]
     largest = 0.0
     for round_index, round_sums in enumerate(rate_sums):
         if round_index == restart_round:
-            states[1] = create_state()
+            states[1] = create_state(upload_bits=bits)
         rates = np.repeat(np.broadcast_to(round_sums, 2), BLOCK_SIZE).astype(np.float32)
         changes = [rates * (state.correction - draw_vector(index)) for index, state in enumerate(states)]
         changes[0] += disturbance * draw_vector(2)
         uploads = [
-            upload_change(state, change, spread=0.0, rate_sums=rates[::BLOCK_SIZE])
+            upload_change(state, change, bits=bits, spread=0.0, rate_sums=rates[::BLOCK_SIZE])
             for state, change in zip(states, changes, strict=True)
         ]
         for state in states:
@@ -117,8 +119,10 @@ LOW_RATE_SCHEDULES = {
 
 @pytest.mark.parametrize("name", LOW_RATE_SCHEDULES)
 @pytest.mark.parametrize("options", [{}, {"restart_round": 3}, {"disturbance": 0.01}], ids=str)
-def test_round_at_a_low_rate_does_not_enlarge_the_correction(name, options):
-    assert measure_largest_correction(LOW_RATE_SCHEDULES[name], **options) <= measure_largest_correction([1] * 20)
+@pytest.mark.parametrize("bits", [2, 4])
+def test_round_at_a_low_rate_does_not_enlarge_the_correction(name, options, bits):
+    limit = measure_largest_correction([1] * 20, bits=bits)
+    assert measure_largest_correction(LOW_RATE_SCHEDULES[name], bits=bits, **options) <= limit
 
 
 def test_correction_is_learned_in_full_after_a_lasting_fall_of_the_rate():

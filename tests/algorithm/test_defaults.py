@@ -19,7 +19,19 @@ def test_small_run_is_a_plain_average(size):
 
 
 def test_short_rounds_get_no_outer_momentum():
-    assert resolve_size(256, 10_000, 20).outer_momentum == 0
+    assert resolve_size(32, 10_000, 20).outer_momentum == 0
+    assert resolve_size(256, 10_000, 19).outer_momentum == 0
+
+
+def test_large_fleet_gets_the_same_momentum_in_rounds_of_25_and_of_500_steps():
+    assert resolve_size(256, 1500, 25).outer_momentum == resolve_size(256, 1500, 500).outer_momentum > 0.94
+
+
+def test_dominant_shard_lowers_the_outer_gain_to_that_of_a_small_fleet():
+    """A shard with a third of the data leaves as much noise in the average as nine equal ones."""
+    size = {"worker_count": 64, "round_count": 1500, "local_steps": 100}
+    settings = resolve_settings(AlgorithmSettings(), shard_sizes=[31.5] + [1.0] * 63, **size)
+    assert settings.outer_momentum == pytest.approx(resolve_size(9, 1500, 100).outer_momentum, abs=0.02)
 
 
 @pytest.mark.parametrize(
@@ -48,3 +60,29 @@ def test_every_derived_value_is_valid_in_a_cluster_file():
 def test_explicit_values_are_kept():
     options = {"outer_rate": 0.7, "outer_momentum": 0, "drift_gain": 0, "drift_decay": 1, "second_moment": "element"}
     assert options.items() <= msgspec.to_builtins(resolve_size(256, 1500, 100, **options)).items()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, 1 - 24.2**-0.5),
+        ({"outer_rate": 1, "outer_momentum": 0.75}, 0.5),
+        ({"outer_rate": 0.7, "outer_momentum": 0}, 0),
+        ({"outer_momentum": 0.999999}, 0.85),
+        ({"step_damping": 0}, 0),
+    ],
+    ids=str,
+)
+def test_step_damping_follows_the_outer_gain_in_force(options, expected):
+    assert resolve_size(256, 1500, 100, **options).step_damping == pytest.approx(expected, abs=0.001)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "round_count", "expected"),
+    [(8, 1900, (4, 8)), (64, 1900, (4, 3)), (256, 30, (4, 3)), (256, 300, (2, 3))],
+)
+def test_only_large_fleets_get_short_codes(worker_count, round_count, expected):
+    settings = resolve_settings(
+        AlgorithmSettings(), worker_count=worker_count, round_count=round_count, local_steps=100
+    )
+    assert (settings.upload_bits, settings.download_bits) == expected

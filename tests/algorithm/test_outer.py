@@ -39,5 +39,12 @@ def test_defaults_converge_when_workers_reach_the_optimum_in_one_round(round_cou
 
 
 def test_explicit_momentum_is_capped_only_in_short_runs():
-    momenta = [compute_coefficients(1, count, outer_momentum=0.85).momentum for count in (1, 25, 100, 2000)]
+    counts = 1, 25, 100, 2000
+    momenta = [compute_coefficients(count // 2 + 1, count, outer_momentum=0.85).momentum for count in counts]
     assert momenta == pytest.approx([0, 0.8, 0.85, 0.85])
+
+
+def test_gain_rises_linearly_over_the_first_tenth_of_the_run():
+    momenta = [compute_coefficients(number, 1000, outer_momentum=0.9).momentum for number in (1, 50, 100, 101)]
+    assert [1 / (1 - momentum) for momentum in momenta] == pytest.approx([1.09, 5.5, 10, 10])
+    assert compute_coefficients(200, 100_000, outer_momentum=0.9).momentum == 0.9

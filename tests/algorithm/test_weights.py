@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
+from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
 from pullpush.algorithm.rules.spectral import TRUST_RECOVERY
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -16,11 +17,11 @@ pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 class Fleet:
     """Draws sketches of norm about 1, and carries the state from round to round."""
 
-    def __init__(self, worker_count=100, rule="spectral"):
+    def __init__(self, worker_count=100, rule="spectral", seed=0):
         self.worker_count = worker_count
         self.rule = create_rule(AlgorithmSettings(rule=rule))
         self.state = EMPTY_RULE_STATE
-        self.generator = np.random.default_rng(0)
+        self.generator = np.random.default_rng(seed)
 
     def draw_sketches(self, count=None):
         return self.generator.standard_normal((count or self.worker_count, SKETCH_SIZE)) / np.sqrt(SKETCH_SIZE)
@@ -108,11 +109,14 @@ def test_zero_weights_stay_within_max_filtered_count(max_filtered_count):
 
 
 def test_bias_too_small_for_one_round_is_found_in_the_deviation_sums():
-    fleet = Fleet()
-    shifts = np.outer(np.arange(100) < 10, 0.1 * fleet.draw_sketches(1))
-    trusts = [fleet.compute_weights(fleet.draw_sketches() + shifts).weight_fractions for _ in range(60)]
-    assert trusts[0][:10].mean() > 0.95
-    assert trusts[-1][:10].mean() < 0.3 and trusts[-1][10:].mean() > 0.95
+    final_trusts = []
+    for seed in range(6):  # The trust in one round varies from 0.15 to 0.4 with the seed.
+        fleet = Fleet(seed=seed)
+        shifts = np.outer(np.arange(100) < 10, 0.1 * fleet.draw_sketches(1))
+        trusts = [fleet.compute_weights(fleet.draw_sketches() + shifts).weight_fractions for _ in range(60)]
+        assert trusts[0][:10].mean() > 0.95 and trusts[-1][10:].mean() > 0.95
+        final_trusts.append(trusts[-1][:10].mean())
+    assert np.mean(final_trusts) < 0.3
 
 
 def test_bias_of_honest_size_is_found_if_the_model_follows_it():
@@ -128,23 +132,6 @@ def test_bias_of_honest_size_is_found_if_the_model_follows_it():
     assert get_final_trust(drift=0).mean() > 0.95
     trust = get_final_trust(drift=0.1)
     assert trust[:10].max() < 0.1 and trust[10:].mean() > 0.9
-
-
-@pytest.mark.parametrize("decoy_count", [0, 3])
-def test_bias_of_honest_size_is_limited_if_no_other_worker_shares_its_direction(decoy_count):
-    """Every class has twice as many holders as a group has members. Decoys send the attackers' direction reversed."""
-    fleet = Fleet(220)
-    directions = fleet.draw_sketches(5)
-    biases = np.r_[np.repeat(fleet.draw_sketches(1), 20, axis=0), np.repeat(directions, 40, axis=0)]
-    biases[:20] *= 20 / (20 - decoy_count)
-    biases[:decoy_count] *= -1
-    progress = 0.3 * fleet.draw_sketches(
-        1
-    )  # Otherwise the model's displacement consists of the filter's own penalties.
-    for _ in range(30):
-        sketches = fleet.draw_sketches() + 0.15 * biases
-        trust = fleet.compute_weights(sketches - sketches.mean(axis=0) + progress).weight_fractions
-    assert trust[decoy_count:20].mean() < 0.7 and trust[20:].mean() > 0.95
 
 
 def test_decoy_groups_do_not_raise_the_limit():
@@ -198,6 +185,17 @@ def test_state_of_absent_worker_only_decays_while_the_fleet_grows():
     expected = before[19, :-1] * np.repeat(DEVIATION_SUM_DECAYS, SKETCH_SIZE)
     np.testing.assert_allclose(after[19, :-1], expected, rtol=1e-6)
     assert after[22].any()
+
+
+def test_state_in_the_layout_of_format_1_keeps_the_lost_trust():
+    """Its rows have 2,049 values: two rows of displacements, then one per worker, which ends with the lost trust."""
+    fleet = Fleet()
+    rows = np.zeros((102, 2049), np.float32)
+    rows[2:12, -1] = 0.5
+    fleet.state = np.frombuffer(rows.tobytes(), np.float32)
+    trust = fleet.compute_weights(fleet.draw_sketches()).weight_fractions
+    np.testing.assert_allclose(trust[:10], 0.5 + TRUST_RECOVERY, rtol=1e-5)
+    assert trust[10:].min() > 0.95
 
 
 @settings(max_examples=150, deadline=None, derandomize=True, database=None)
@@ -267,3 +265,38 @@ def test_support_of_one_honest_worker_does_not_lift_the_limits():
         sketches[:10] += 0.3 * shift + 0.3 * class_bias
         trust = fleet.compute_weights(sketches).weight_fractions
     assert trust[:10].max() < 0.3 and trust[11:].mean() > 0.95
+
+
+def filter_followed_class(displacement_index, *, holder_count, is_short_sum):
+    """Returns the trust of a class's holders, whose bias along one displacement is 1.3 times the limit. f is 10."""
+    rows = Fleet().draw_sketches(101).astype(np.float32)
+    rows[:, :4] = 0
+    class_bias, rows = rows[0], rows[1:]
+    rows[:holder_count] = 0.4 * class_bias
+    rows[:holder_count, displacement_index] = 0.055
+    directions = np.eye(4, SKETCH_SIZE, dtype=np.float32)
+    trust = filter_groups(rows, directions, np.ones(100, bool), 10, max_supported_ratio=1.1, is_short_sum=is_short_sum)
+    return trust[:holder_count].mean()
+
+
+def test_model_may_follow_a_supported_class_further_for_a_few_rounds_than_for_the_whole_run():
+    assert filter_followed_class(2, holder_count=11, is_short_sum=False) == 1
+    assert filter_followed_class(0, holder_count=11, is_short_sum=False) < 0.95
+
+
+def test_only_the_long_sum_requires_support():
+    assert filter_followed_class(2, holder_count=10, is_short_sum=True) == 1
+    assert filter_followed_class(2, holder_count=10, is_short_sum=False) < 0.9
+
+
+@pytest.mark.parametrize(("weight", "bias", "is_reduced"), [(1, 0.7, False), (5, 0.7, True), (5, 0.15, False)])
+def test_bias_of_a_heavy_shard_counts_by_its_weight(weight, bias, is_reduced):
+    fleet = Fleet(250)
+    biases = 0.15 * np.repeat(fleet.draw_sketches(10), 25, axis=0)
+    biases[0] = bias * fleet.draw_sketches(1)
+    shard_weights = np.r_[weight, np.ones(249)]
+    biases -= shard_weights @ biases / shard_weights.sum()
+    for _ in range(40):
+        trust = fleet.compute_weights(fleet.draw_sketches() + biases, shard_weights=shard_weights).weight_fractions
+    assert (trust[0] < 0.8) == is_reduced
+    assert trust[1:].mean() > 0.95

@@ -13,13 +13,14 @@ import pullpush
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--gate", type=Path, help="round 3 waits until this file exists")
-parser.add_argument("--fault", choices=["crash", "crash-once", "exit", "diverge", "config-error"])
+parser.add_argument("--fault", choices=["crash", "crash-once", "hang-once", "exit", "diverge", "config-error"])
 parser.add_argument("--with-child", action="store_true")
 arguments = parser.parse_args()
 rank = int(os.environ["RANK"])
 
 with pullpush.ArrayWorker({"weight": np.zeros(300, np.float32)}, "cluster.toml") as worker:
-    print(f"rank {rank} of {os.environ['WORLD_SIZE']}, seed {os.environ.get('PULLPUSH_SEED')}, niceness {os.nice(0)}")
+    worker_count = os.environ["PULLPUSH_WORKER_COUNT"]
+    print(f"rank {rank} of {worker_count}, seed {os.environ.get('PULLPUSH_SEED')}, niceness {os.nice(0)}")
     if arguments.with_child:
         subprocess.Popen(["sleep", "600"])
     while current := worker.begin_round():
@@ -30,6 +31,9 @@ with pullpush.ArrayWorker({"weight": np.zeros(300, np.float32)}, "cluster.toml")
         if arguments.fault == "crash" or (arguments.fault == "crash-once" and not marker.exists()):
             marker.touch()
             raise RuntimeError("the data set is missing")
+        if arguments.fault == "hang-once" and rank == 1 and current.number == 3 and not marker.exists():
+            marker.touch()
+            time.sleep(3600)
         if is_failing:
             raise pullpush.ConfigError("the loop assigns the learning rate")
         if arguments.fault == "exit":

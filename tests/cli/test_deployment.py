@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from pullpush.config import Config
 from pullpush.errors import OverdueError
 from pullpush.launcher.deploy.bundles import load_certificate
 from pullpush.launcher.deploy.host import run_workers
+from pullpush.launcher.deploy.leader_probe import OverdueMonitor
 from tests.cli.commands import (
     PULLPUSH,
     SCRIPT,
@@ -136,7 +138,7 @@ def test_template_gives_a_new_run_that_shares_no_file(init_arguments, tmp_path):
     first = init_arguments[1]
     second = tmp_path / "next" / "cluster.toml"
     run_pullpush("init", "--finish-by", "1h", *init_arguments[1:])
-    arguments = ["init", second, "--template", first, "--rounds", 9, "--", *SCRIPT]
+    arguments = ["init", second, "--template", first.parent, "--rounds", 9, "--", *SCRIPT]
     for _ in range(2):
         run_pullpush(*arguments)
     expected = Config.load(first).document
@@ -213,6 +215,38 @@ def test_workers_stop_when_the_run_is_stalled_after_its_deadline(single_host_fil
     )
     with pytest.raises(OverdueError, match="no round was committed"):
         run_workers(Config.load(single_host_file), WORKER_HOSTS[0], SCRIPT)
+
+
+def copy_with_deadline(cluster_file, directory, finish_by):
+    """Returns a cluster file that differs from the one that the servers read."""
+    shutil.copytree(cluster_file.with_name("credentials"), directory / "credentials")
+    document = Config.load(cluster_file).document
+    replace(document, run=replace(document.run, finish_by=finish_by)).save(directory / "cluster.toml")
+    return directory / "cluster.toml"
+
+
+def test_deadline_that_only_a_stale_cluster_file_has_ends_neither_wait_nor_workers(
+    single_host_file, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("pullpush.launcher.deploy.leader_probe.OVERDUE_INTERVAL_SECONDS", 0)
+    stale_file = copy_with_deadline(single_host_file, tmp_path / "stale", datetime(2020, 1, 1, tzinfo=UTC))
+    with contextlib.ExitStack() as stack:
+        start_host_workers(stack, single_host_file, "--gate", tmp_path / "gate")
+        waiter = stack.enter_context(start_pullpush("wait", stale_file, stderr=subprocess.PIPE, text=True))
+        next(line for line in waiter.stderr if line.startswith("round 2/4"))
+        overdue_monitor = OverdueMonitor(stale_file, 0)
+        for _ in range(3):
+            overdue_monitor.poll()
+        (tmp_path / "gate").touch()
+        assert waiter.wait() == 0
+
+
+def test_wait_ends_at_a_deadline_that_its_cluster_file_lacks(single_host_file, tmp_path):
+    stale_file = copy_with_deadline(single_host_file, tmp_path / "stale", None)
+    single_host_file.write_text(
+        single_host_file.read_text().replace("[run]", "[run]\nfinish_by = 2020-01-01T00:00:00Z")
+    )
+    run_pullpush("wait", stale_file, expected_code=7, timeout=180)
 
 
 def test_servers_resume_their_data_with_new_certificates(single_host_file):

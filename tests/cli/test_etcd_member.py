@@ -20,11 +20,11 @@ from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.etcd.rendezvous import (
+    RendezvousServer,
     WaitingState,
     choose_resuming_members,
     read_waiting_states,
     send_start,
-    serve_waiting_state,
 )
 from pullpush.launcher.etcd.start_condition import check_replicas_agree
 from pullpush.launcher.local.local_cluster import LocalCluster
@@ -313,9 +313,9 @@ def test_start_that_was_proposed_during_an_earlier_wait_is_ignored(tmp_path):
     with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=1, use_etcd=True) as cluster:
         gateway = EtcdGateway(cluster.config)
         member = cluster.config.servers["etcd-0"]
-        with serve_waiting_state(cluster.config, member, WaitingState(is_resumable=True)):
+        with RendezvousServer(cluster.config, member, WaitingState(is_resumable=True)).serve_in_thread():
             earlier_states = read_waiting_states(gateway, [member])
-        with serve_waiting_state(cluster.config, member, WaitingState(is_resumable=True)) as server:
+        with RendezvousServer(cluster.config, member, WaitingState(is_resumable=True)).serve_in_thread() as server:
             send_start(gateway, [member], earlier_states)
             assert server.wait_for_start(0) == {}
             send_start(gateway, [member], read_waiting_states(gateway, [member]))

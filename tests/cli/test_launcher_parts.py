@@ -11,11 +11,12 @@ import numpy as np
 import pytest
 
 from pullpush.errors import ConfigError
+from pullpush.launcher.checkpoint import Checkpoint
 from pullpush.launcher.finish_by import parse_finish_by
-from pullpush.launcher.initial_model import conform_tensors
 from pullpush.launcher.local.local_cluster import plan_worker_groups
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
 from pullpush.launcher.supervisor import Supervisor
+from pullpush.launcher.warm_start import fit_checkpoint
 from pullpush.protocol.layout import TensorSpec
 
 NOW = datetime(2030, 3, 30, 21, 0, tzinfo=UTC)
@@ -51,7 +52,7 @@ def test_bad_finish_by_is_refused(text):
 
 
 def test_warm_start_converts_dtypes_and_fills_in_tied_entries():
-    tensors = conform_tensors(VALUES, SPECS, "file")
+    tensors = fit_checkpoint(Checkpoint("file", VALUES), SPECS).tensors
     np.testing.assert_array_equal(tensors["embedding"], np.array([1, 2], np.float16), strict=True)
     assert tensors["head"] is tensors["embedding"]
     assert tensors["count"].dtype == np.int32
@@ -70,7 +71,7 @@ def test_warm_start_converts_dtypes_and_fills_in_tied_entries():
 )
 def test_warm_start_refuses_a_mismatch(values, expected_text):
     with pytest.raises(ConfigError, match=expected_text):
-        conform_tensors(values, SPECS, "file")
+        fit_checkpoint(Checkpoint("file", values), SPECS)
 
 
 @pytest.mark.parametrize(("worker_count", "site_count"), [(1, 1), (5, 4), (10, 4), (1000, 7)])

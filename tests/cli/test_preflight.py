@@ -10,17 +10,24 @@ from msgspec.structs import replace
 from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
+from pullpush.errors import ConfigError
 from pullpush.inspection.server_health import ServerHealth
 from pullpush.launcher.deploy.preflight import (
     check_certificates,
     check_deadline,
     check_disks,
     check_placement,
+    count_storable_rounds,
     estimate_replica_bytes,
+    run_checks,
 )
 from pullpush.launcher.topology import plan_servers
+from pullpush.protocol.channels import CHANNELS
+from pullpush.protocol.channels.buffers import BufferChannel
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.server.coordinator.recovery import create_manifest
+from pullpush.storage.model_state import Slicing
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 from tests.cli.commands import wait_until
@@ -81,12 +88,56 @@ def test_certificate_expiry(tmp_path):
     assert [next(check_certificates(config, time)).level for time in times] == ["ok", "warning", "error"]
 
 
-@pytest.mark.parametrize(("free_bytes", "expected_level"), [(30e9, "error"), (40e9, "warning"), (50e9, "ok")])
+@pytest.mark.parametrize(("free_bytes", "expected_level"), [(20e9, "error"), (24e9, "warning"), (30e9, "ok")])
 def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
     layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
     statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(free_bytes))}
-    (finding,) = check_disks(create_config(tmp_path), layout, statuses)
+    config = create_config(tmp_path)
+    (finding,) = check_disks(config, Slicing(create_manifest(config, layout)), statuses)
     assert finding.level == expected_level
+
+
+def test_disk_estimate_includes_every_channel(tmp_path, monkeypatch):
+    class WideChannel(BufferChannel):
+        size = 10**6
+
+    config = create_config(tmp_path)
+    layout = Layout([TensorSpec("weight", "float32", (1000,))])
+    plain_bytes = estimate_replica_bytes(config, Slicing(create_manifest(config, layout)), 0)
+    monkeypatch.setitem(CHANNELS, "wide", WideChannel)
+    added_bytes = estimate_replica_bytes(config, Slicing(create_manifest(config, layout)), 0) - plain_bytes
+    snapshot_count = config.run.rounds // config.run.snapshot_interval + 1
+    assert added_bytes == (config.run.rounds + 1 + snapshot_count) * WideChannel.size
+
+
+def test_storable_rounds_are_the_most_that_pass_the_disk_check(tmp_path):
+    config = create_config(tmp_path)
+    slicing = Slicing(create_manifest(config, Layout([TensorSpec("weight", "float32", (25_000_000,))])))
+    statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=10**10)}
+    round_count = count_storable_rounds(config, slicing, statuses)
+    for rounds, expected_level in ((round_count, "ok"), (round_count + 1, "warning")):
+        resized = Config(replace(config.document, run=RunSettings(rounds=rounds)), config.path)
+        assert next(check_disks(resized, slicing, statuses)).level == expected_level
+
+
+@pytest.mark.parametrize(
+    ("step_seconds", "finish_by", "expected_text"),
+    [(0, None, "--step-seconds 0: expected"), (float("nan"), None, "--step-seconds nan"), (None, "8h", "add --step")],
+)
+def test_invalid_plan_options(tmp_path, step_seconds, finish_by, expected_text):
+    with pytest.raises(ConfigError, match=expected_text):
+        run_checks(create_config(tmp_path), step_seconds=step_seconds, finish_by=finish_by)
+
+
+def test_plan_of_a_running_cluster(tmp_path):
+    tensors = {"weight": np.zeros(1000, np.float32)}
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=10)) as cluster:
+        findings = run_checks(cluster.config, wait_seconds=60, step_seconds=1, finish_by="8h")
+    prediction, size, aggregators = (finding.figures for finding in findings if finding.topic == "plan")
+    assert prediction["rounds"] == 10
+    assert prediction["round_seconds"] > 500 + prediction["sync_seconds"] > 500
+    assert size["rounds"] == pytest.approx(8 * 3600 / size["round_seconds"], rel=0.02)
+    assert aggregators["aggregators_per_site"] == 1
 
 
 def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):
@@ -99,4 +150,5 @@ def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):
         store = Store(cluster.config.get_data_directory("replica-0"))
         wait_until(lambda: store.find_last_round() == 9)
     stored_bytes = sum(path.stat().st_size for path in store.directory.rglob("*"))
-    assert stored_bytes <= estimate_replica_bytes(cluster.config, worker.layout, 0) <= 1.3 * stored_bytes
+    slicing = Slicing(store.read_record(0).manifest)
+    assert stored_bytes <= estimate_replica_bytes(cluster.config, slicing, 0) <= 1.3 * stored_bytes

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 from datetime import UTC, datetime
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -16,6 +17,7 @@ import safetensors.numpy
 from pullpush.client import Client
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
+from pullpush.files import compute_hash
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
@@ -82,6 +84,10 @@ def test_edited_script_does_not_get_the_model_of_its_earlier_version(tmp_path):
     script.write_text(script.read_text().replace("0.1", "0.2"))
     for _ in range(2):
         assert "earlier version of" in run_pullpush(*arguments, expected_code=2, cwd=tmp_path).stderr
+    run_pullpush("archive", "run", "archive", cwd=tmp_path)
+    provenance = json.loads((tmp_path / "archive" / "provenance.jsonl").read_text())
+    assert provenance["command"] == [SCRIPT[0], str(script)]
+    assert provenance["script_hashes"] == {str(script): compute_hash(Path(SCRIPT[1]).read_bytes())}
 
 
 def test_default_directory_resumes_an_unfinished_run_and_never_returns_a_finished_one(tmp_path):

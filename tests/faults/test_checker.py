@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.faults import marks
-from harness.faults.checker import Evidence, find_violations
+from harness.faults.checker import Evidence, find_violations, get_median_range
 from harness.faults.disk import DiskSummary, StoredRound
 from harness.faults.history import (
     Answered,
@@ -23,6 +23,7 @@ from harness.faults.history import (
     Revoked,
     Sent,
     StatusRead,
+    Vouched,
 )
 from pullpush.algorithm.settings import AlgorithmSettings
 
@@ -58,6 +59,7 @@ class History:
             for index in range(3)
         ]
         self.events = [Configured(replica=name, membership=MEMBERSHIP, time=-1) for name in REPLICAS]
+        self.archive = None
         self.sent = {}
         self.answered = {}
         for number in range(4):
@@ -103,6 +105,12 @@ class History:
             for name, value in fields.items():
                 setattr(disk.rounds[number], name, value)
 
+    def delete_rounds(self, before, last_archived_round):
+        self.archive = DiskSummary("archive", self.disks[0].rounds[: last_archived_round + 1], [], [])
+        for disk in self.disks:
+            disk.first_kept_round = before
+            del disk.rounds[1:before]
+
     def change_membership(self, proposers=REPLICAS[:2], proposed_at=25, **fields):
         """Round 3 adopts `fields`, which the cluster files of `proposers` have from `proposed_at` on."""
         membership = replace(MEMBERSHIP, **fields)
@@ -116,7 +124,7 @@ class History:
 
     def find_violations(self, clock_error_seconds=0.0):
         events = [*self.events, *self.sent.values(), *self.answered.values()]
-        return find_violations(Evidence(CONFIG, events, self.disks, clock_error_seconds))
+        return find_violations(Evidence(CONFIG, events, self.disks, clock_error_seconds, self.archive))
 
 
 def adopt_reverted_quorum(history):
@@ -136,6 +144,11 @@ def keep_round_on_removed_replica(history):
 
 def create_outage(started_at, ended_at, outage="storage"):
     return Fault(kind="kill", target="", started_at=started_at, time=ended_at, outage=outage)
+
+
+def create_claim(is_replayable=True, missing_round_count=2):
+    fields = {"is_replayable": is_replayable, "missing_round_count": missing_round_count}
+    return Vouched(replica="replica-0", round=3, absent_round_count=2, **fields)
 
 
 BAD_HISTORIES = {
@@ -158,6 +171,11 @@ BAD_HISTORIES = {
             FIVE_REPLICAS, FIVE_REPLICAS[2:]
         ),
         "round 1 is intact on 1 disks": keep_round_on_removed_replica,
+        "round 2 was deleted from a replica": lambda history: history.delete_rounds(before=3, last_archived_round=1),
+    },
+    "check_claims": {
+        "its disk does not reproduce": lambda history: history.add(create_claim(is_replayable=False)),
+        "lacked 2 rounds, but reported 1": lambda history: history.add(create_claim(missing_round_count=1)),
     },
     "check_order": {
         "round 3 has 2 models": lambda history: history.change_stored(3, 1, model_hash="other", replayed_hash="other"),
@@ -259,6 +277,18 @@ def test_correct_history_passes():
     assert history.find_violations() == {}
 
 
+def test_rounds_that_the_archive_reproduces_may_be_deleted():
+    history = History()
+    history.delete_rounds(before=3, last_archived_round=2)
+    history.add(create_claim())
+    assert history.find_violations() == {}
+
+
+@pytest.mark.parametrize(("value_count", "expected"), [(1, (0, 0)), (64, (31, 31)), (128, (49, 77))])
+def test_buffer_must_be_the_exact_median_of_up_to_64_contributors(value_count, expected):
+    assert get_median_range(range(value_count)) == expected
+
+
 def test_correct_change_of_membership_passes():
     history = History()
     history.see_changed_replicas(FIVE_REPLICAS, FIVE_REPLICAS[1:4])
@@ -297,7 +327,7 @@ def test_marks_show_mixed_and_partial_updates():
 def test_average_shows_the_weights_and_a_misplaced_block():
     aggregate = create_aggregate((0.75, 0, 5, 77), (0.25, 1, 5, 99), parameter_count=2**17)
     average = marks.measure_average(aggregate, 4, 5, [1])
-    assert (average.shared_range, average.weight_ranges) == (pytest.approx((1, 1)), {1: (0.25, 0.25)})
+    assert (average.shared_range, average.weight_ranges) == (pytest.approx((1, 1)), {1: pytest.approx((0.25, 0.25))})
     blocks = aggregate[marks.TENSOR_NAMES[3]][marks.PHASE_COUNT * 4 :]
     blocks[:] = np.roll(blocks, 1, axis=0)
     assert marks.measure_average(aggregate, 4, 5, []).shared_range == pytest.approx((-1, 1))

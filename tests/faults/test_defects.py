@@ -5,6 +5,7 @@ import time
 
 from harness.faults import defects
 from harness.faults.catalog import KINDS
+from harness.faults.catch_up import record_claim
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
 from harness.faults.history import Answered, Fault
@@ -26,6 +27,19 @@ def test_missing_fsync_violates_durability(tmp_path):
         cluster.start_all()
         with KINDS["power loss all at announced"].inject(cluster, random.Random(0)):
             assert "round 1 is intact on 0 disks" in collect_messages(cluster)["check_durability"]
+
+
+def test_overstated_skip_violates_the_claims(tmp_path):
+    with FaultCluster(tmp_path, workers_per_site=1, defects=[defects.overstate_skip]) as cluster:
+        cluster.start_all()
+        cluster.wait_for_rounds(17)
+        cluster.kill(*cluster.get_names("worker"))
+        cluster.remove_disk("replica-0")
+        cluster.start("replica-0")
+        record_claim(cluster, "replica-0")
+        messages = collect_messages(cluster)["check_claims"]
+    assert "which its disk does not reproduce" in messages
+    assert "rounds, but reported 0" in messages
 
 
 def test_missing_fencing_violates_durability(tmp_path):
@@ -69,6 +83,15 @@ def test_advanced_correction_violates_refused_work(tmp_path):
         for _ in range(3):
             cluster.wait_for_event(Answered, lambda event: event.reason == "wrong-parent", "a stale parent is refused")
         assert "worker 0 advanced its drift correction" in collect_messages(cluster)["check_refused_work"]
+
+
+def test_residual_of_a_refused_update_violates_quorum(tmp_path):
+    with FaultCluster(tmp_path, defects=[defects.keep_refused_residual]) as cluster:
+        cluster.start(*cluster.processes)
+        for _ in range(3):
+            cluster.wait_for_event(Answered, lambda event: event.reason == "wrong-parent", "a stale parent is refused")
+            cluster.wait_for_contribution("worker-0")
+        assert "contains a trace of worker 0's work" in collect_messages(cluster)["check_quorum"]
 
 
 def test_ignored_shard_cap_violates_average_and_drift_gain(tmp_path):

@@ -29,6 +29,7 @@ PLANS = {
     ],
     "replica": ["power loss replica at prepared", "kill too many of replica", "full disk on most replicas"],
     "disk": ["old disk replica", "replace every replica", "empty disk etcd", "flipped byte replica"],
+    "catch-up": [name for name in KINDS if "empty replica" in name],
     "filter": ["scaled updates", "scaled updates at the quorum"],
     "stream": ["kill aggregator at streaming", "pause aggregator at streaming"],
     "lost hosts": ["empty disk on most hosts", "old disk on most hosts", "old host without the other holders"],
@@ -64,6 +65,29 @@ def test_promises_hold_under_faults(tmp_path, plan):
         cluster.wait_for_repairs()
         cluster.wait_for_readers()
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["pause worker past the retention", "power loss empty replica at copying", "flipped byte replica"],
+        ["empty replica in the majority", "restart retention", "old disk on most hosts", "power loss all at logged"],
+    ],
+    ids=["joining", "crashes"],
+)
+def test_promises_hold_with_retention(tmp_path, names):
+    generator = random.Random(0)
+    with FaultCluster(tmp_path, has_retention=True, snapshot_interval=4) as cluster:
+        cluster.start_all()
+        for name in names:
+            inject_fault(cluster, generator, name)
+        cluster.wait_for_repairs()
+        cluster.wait_for_readers()
+        finish_run_under_power_loss(cluster, generator)
+        evidence = cluster.collect_evidence()
+    assert find_violations(evidence) == {}
+    for disk in evidence.disks:
+        assert 0 < disk.first_kept_round <= min(stored.round for stored in disk.rounds[1:])
 
 
 def test_promises_hold_under_overlapping_faults(tmp_path):

@@ -1,6 +1,7 @@
 """The workers, the quorum and the replicas are the committed ones, whatever a process's cluster file says."""
 
 import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -42,6 +43,35 @@ def test_one_coordinators_file_does_not_lower_the_quorum(tmp_path, change, is_fi
         cluster.kill(*cluster.get_names("worker")[3:])
         wait_for_pause(cluster, f"3 of {cluster.config.quorum} contributions")
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_failover_to_an_outdated_file_keeps_finish_by_and_the_deadline(tmp_path):
+    with FaultCluster(tmp_path) as cluster, Client(cluster.config.path) as client:
+        cluster.start_all()
+        cluster.kill(*cluster.get_names("coordinator"))
+        document = cluster.config.document
+        run = replace(document.run, finish_by=datetime.now(UTC) + timedelta(minutes=10), deadline_seconds=1000)
+        cluster.give_cluster_file(replace(document, run=run), "coordinator-0")
+        cluster.start("coordinator-0")
+        cluster.wait_for_rounds(3)
+        cluster.pause(cluster.get_names("worker")[0])  # With `deadline_seconds = 1000`, the round would wait for it.
+        cluster.wait_for_rounds(5)
+        head = client.get_head().commit
+        assert (head.schedule_round, head.next_local_steps) == (head.round, None)
+        assert client.get_status().finish_by is None
+
+
+def test_finish_by_of_the_replicas_applies_under_a_leader_whose_file_lacks_it(tmp_path):
+    with FaultCluster(tmp_path) as cluster, Client(cluster.config.path) as client:
+        cluster.start_all()
+        document = cluster.config.document
+        finish_by = datetime.now(UTC).replace(microsecond=0) + timedelta(minutes=10)
+        changed = replace(document, run=replace(document.run, finish_by=finish_by))
+        cluster.give_cluster_file(changed, "replica-0", "replica-1")
+        wait_for_record(cluster, client, lambda head: head.commit.schedule_round > head.round)
+        status = client.get_status()
+        assert status.finish_by == finish_by
+        assert status.membership_problem == "the cluster file of replica-2 differs from the run in finish_by"
 
 
 def test_run_keeps_its_workers_when_every_servers_file_loses_some(tmp_path):

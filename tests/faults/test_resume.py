@@ -1,16 +1,21 @@
 """`pullpush resume` is final, whatever returns afterwards and whatever the leader was doing."""
 
+import asyncio
 import shutil
 import time
+import types
 
 import pytest
 
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
 from harness.faults.history import StatusRead
-from pullpush import Client, ConfigError
+from pullpush import Client, ConfigError, UnavailableError
+from pullpush.client import operations
+from pullpush.protocol import routes
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
+from pullpush.transport.client import Transport
 
 SERVER_ROLES = ("etcd", "replica", "aggregator", "coordinator")
 
@@ -95,7 +100,7 @@ def test_workers_leave_a_history_that_a_second_resume_gives_up(tmp_path):
             client.resume(old_round)
             run_until_round(cluster, old_round + round_count)
             generations.append(Store(data_directory / "replica-1").read_record(old_round + 1).generation)
-        assert 0 < generations[0] < generations[1]
+        assert len({0, *generations}) == 3
 
 
 @pytest.mark.parametrize("should_restart", [False, True])
@@ -186,3 +191,104 @@ def test_second_resume_on_a_longer_history_is_final(tmp_path):
         wait_for_divergence(cluster, client, "replica-1")
         cluster.start(*cluster.get_names("worker"))
         cluster.wait_until(lambda: get_last_round(cluster, "replica-0") > second_round, "the run goes on")
+
+
+def resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger):
+    """Leaves replica-1 stopped with the rounds of a first resume, and the others running after a second one."""
+    increments = [2000, 1000] if is_first_larger else [1000, 2000]
+    monkeypatch.setattr(operations, "secrets", types.SimpleNamespace(randbits=lambda _: increments.pop(0)))
+    cluster.start_all()
+    cluster.kill("replica-1", *cluster.get_names("reader"))
+    first_round = get_last_round(cluster, "replica-1")
+    cluster.wait_for_rounds(6)
+    cluster.kill("replica-0", "replica-2")
+    cluster.remove_disk("replica-0")
+    cluster.start("replica-0", "replica-1")
+    client.resume(first_round)
+    run_until_round(cluster, first_round + 2)
+    cluster.kill(*cluster.processes)
+    cluster.remove_disk("replica-0")
+    for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+        path.unlink()
+    second_round = get_last_round(cluster, "replica-2")
+    cluster.start("replica-0", "replica-2", *cluster.get_names("coordinator", "aggregator"))
+    client.resume(second_round)
+    cluster.start(*cluster.get_names("worker"))
+    cluster.wait_until(lambda: get_last_round(cluster, "replica-0") >= second_round + 3, "the run goes on")
+    monkeypatch.undo()
+
+
+@pytest.mark.parametrize("is_first_larger", [False, True])
+def test_unrelated_resume_does_not_displace_a_running_majority(tmp_path, monkeypatch, is_first_larger):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger)
+        kept_round = get_last_round(cluster, "replica-1")
+        head = client.get_head()
+        cluster.start("replica-1")
+        wait_for_divergence(cluster, client, "replica-1")
+        cluster.wait_until(lambda: client.get_head().round >= head.round + 3, "the run goes on")
+        assert get_last_round(cluster, "replica-1") == kept_round
+
+
+def test_unrelated_resumes_pause_a_restarted_run_until_the_operator_chooses(tmp_path, monkeypatch):
+    """The empty replica copies the first history, which makes that a majority."""
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger=True)
+        cluster.kill(*cluster.get_names("replica", "worker"))
+        cluster.remove_disk("replica-0")
+        first_round = get_last_round(cluster, "replica-1")
+        second_round = get_last_round(cluster, "replica-2")
+        cluster.start(*cluster.get_names("replica"))
+
+        def is_dispute_reported():
+            statuses = client.get_replica_statuses().values()
+            return all(
+                status and "different uses of `pullpush resume`" in (status.problem or "") for status in statuses
+            )
+
+        cluster.wait_until(is_dispute_reported, "every replica reports the two resumes")
+        with pytest.raises(
+            ConfigError, match=f"replica-1 has round {first_round} .* replica-2 has round {second_round}"
+        ):
+            client.resume(second_round)
+        cluster.kill("replica-1")
+        cluster.remove_disk("replica-0")
+        cluster.start("replica-0")
+        client.resume(second_round)
+        cluster.start(*cluster.get_names("worker"))
+        cluster.wait_until(lambda: get_last_round(cluster, "replica-0") > second_round, "the run goes on")
+        assert get_last_round(cluster, "replica-1") == first_round
+
+
+def test_interrupted_resume_gives_up_no_round_that_the_others_commit_afterwards(tmp_path, monkeypatch):
+    with (
+        FaultCluster(tmp_path, workers_per_site=1) as cluster,
+        Client(cluster.config.path, timeout_seconds=0) as client,
+    ):
+        cluster.start_all()
+        cluster.pause(*cluster.get_names("worker"))
+        cluster.wait_for_event(StatusRead, lambda status: status.state == "paused", "the run pauses")
+        cluster.wait_for_replicas()
+        call = Transport.call
+
+        async def deliver_to_one_replica(self, name, route, *arguments, **options):
+            if route is not routes.RESUME:
+                return await call(self, name, route, *arguments, **options)
+            if name != "replica-0":
+                await asyncio.Future()
+            cluster.pause("replica-1", "replica-2")
+            await call(self, name, route, *arguments, **options)
+            cluster.kill(name)
+            cluster.start("replica-1", "replica-2")
+            raise UnavailableError("the command is interrupted")
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Transport, "call", deliver_to_one_replica)
+            with pytest.raises(UnavailableError, match="interrupted"):
+                client.resume(get_last_round(cluster, "replica-0"))
+        cluster.start(*cluster.get_names("worker"))
+        cluster.wait_for_rounds(3)
+        cluster.start("replica-0")
+        wait_for_divergence(cluster, client, "replica-0")
+        cluster.wait_for_rounds(3)
+        assert find_violations(cluster.collect_evidence()) == {}

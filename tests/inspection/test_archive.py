@@ -35,6 +35,8 @@ def test_interrupted_archive_is_refused_until_it_is_completed(archive, tmp_path,
 def test_archive_of_an_unfinished_run_verifies_and_says_so(archive, tmp_path):
     assert "not finished" not in run_command("verify", archive)
     truncate_history(archive, 4)
+    store = Store(archive)
+    store.write_timings(store.read_timings()[:4])
     copy = tmp_path / "copy"
     for arguments in [("verify", archive), ("archive", archive, copy), ("verify", copy)]:
         assert "the run had not finished at round 4" in run_command(*arguments)
@@ -48,6 +50,15 @@ def test_interrupted_archive_without_an_index_fails_verification(archive, timed_
     store.write_timings(store.read_timings()[:timed_round_count])
     with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,"):
         run_command("verify", archive)
+
+
+@pytest.mark.parametrize("last_round", [0, 2, 5])
+def test_archive_without_an_index_whose_timings_run_past_its_rounds_is_incomplete(archive, tmp_path, last_round):
+    truncate_history(archive, last_round)
+    for arguments in [("verify", archive), ("archive", archive, tmp_path / "copy")]:
+        with pytest.raises(IntegrityError, match=f"ends at round {last_round}, but has timings up to round 6"):
+            run_command(*arguments)
+    assert read_json("export", archive, "-o", tmp_path / "model", "--round", last_round)["round"] == last_round
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

@@ -75,8 +75,9 @@ def test_buffers_from_different_data_are_replaced_and_the_first_step_is_undone(t
     for batch in batches[1:]:
         take_step(expected, optimizer, batch)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+    algorithm = msgspec.structs.replace(ALGORITHM, step_damping=0)
     with (
-        start_cluster(tmp_path, model, rounds=1, local_steps=5, algorithm=ALGORITHM) as cluster,
+        start_cluster(tmp_path, model, rounds=1, local_steps=5, algorithm=algorithm) as cluster,
         Worker(model, optimizer, cluster.config.path, index=0) as worker,
     ):
         for batch in worker.iterate(batches):

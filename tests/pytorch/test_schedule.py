@@ -262,8 +262,9 @@ def test_scheduler_of_a_second_optimizer_is_refused_before_joining():
     scheduler = SCHEDULERS["cosine"](torch.optim.AdamW(model[1:].parameters()))
     with pytest.raises(ConfigError, match=r"second optimizer \(AdamW\) .* its own CosineAnnealingLR"):
         Worker(model, torch.optim.SGD(model[0].parameters()), "missing.toml", index=0)
-    check_other_schedulers(model, create_optimizer(model))  # An optimizer that replaces an earlier one is accepted.
-    check_other_schedulers(create_classifier(), torch.optim.SGD(model[0].parameters()))
+    # An optimizer that replaces an earlier one is accepted.
+    check_other_schedulers(model, create_optimizer(model), None, [])
+    check_other_schedulers(create_classifier(), torch.optim.SGD(model[0].parameters()), None, [])
     del scheduler
 
 

@@ -37,6 +37,15 @@ def create_linear_function(optimizer, length):
     return schedulers.LambdaLR(optimizer, lambda step: max(0, min(10 * step / length, 1 - step / length)))
 
 
+def create_cosine_function(optimizer, length, warm_up_length=0):
+    def get_factor(step):
+        if step < warm_up_length:
+            return step / warm_up_length
+        return (1 + math.cos(math.pi * (step - warm_up_length) / (length - warm_up_length))) / 2
+
+    return schedulers.LambdaLR(optimizer, get_factor)
+
+
 WITH_LENGTH = {
     "cosine": schedulers.CosineAnnealingLR,
     "one-cycle": lambda optimizer, length: schedulers.OneCycleLR(optimizer, 0.1, total_steps=length),
@@ -86,6 +95,10 @@ def create_cosine_with_floor(optimizer, length):
         (lambda optimizer: schedulers.StepLR(optimizer, 30), "multiplied the rate by 0.001 at 100"),
         (lambda optimizer: schedulers.ExponentialLR(optimizer, 0.9), "multiplied the rate by 2.7e-05 at 100"),
         (lambda optimizer: create_linear_function(optimizer, 300), r"factor is 0 from about \d+ on"),
+        (lambda optimizer: create_cosine_function(optimizer, 700), r"cosine ends at about \d+ and then rises"),
+        (lambda optimizer: create_cosine_function(optimizer, 20, warm_up_length=5), "cosine ends at about 20 and"),
+        (lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: max(0.1, 1 - step / 20)), "stays at 0.1"),
+        (lambda optimizer: schedulers.LinearLR(optimizer, 1, 0.1, total_iters=20), "length is 20"),
         (lambda optimizer: create_linear_function(optimizer, 50_000), "warm-up has not ended"),
         (lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: 1 - step / 500), r"factor is -\S+ at 50\d"),
     ],
@@ -108,6 +121,11 @@ def test_schedule_that_changes_too_early_or_too_late_is_refused(create_scheduler
         lambda optimizer: schedulers.StepLR(optimizer, 300),
         lambda optimizer: schedulers.ExponentialLR(optimizer, 0.99),
         lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: min(step / 100, 1)),
+        lambda optimizer: create_cosine_function(optimizer, 980, warm_up_length=100),
+        lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: 1 + math.cos(math.pi * (step % 250) / 250)),
+        lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: abs(step % 200 - 100) / 100),
+        lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: max(0.1, 1 - step / 500)),
+        lambda optimizer: schedulers.LambdaLR(optimizer, lambda step: (1 + step) ** -0.5),
         lambda optimizer: schedulers.LambdaLR(optimizer, ([1.0] * 1000).__getitem__),
     ],
 )

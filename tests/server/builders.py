@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, encode_sketch
 from pullpush.config import ClusterFile, Config, RunSettings, ServerSpec
 from pullpush.launcher.local.local_cluster import plan_worker_groups
 from pullpush.protocol.layout import TensorSpec
@@ -53,4 +53,4 @@ def create_receipt(slicing, worker, index, header, token=0):
     tensors = slicing.get_tensor_range(index)
     sketch = np.ones(SKETCH_SIZE, np.float32)
     norms = np.ones(tensors.stop - tensors.start)
-    return Receipt(worker, index, token, header, sketch.tobytes(), norms.tobytes())
+    return Receipt(worker, index, token, header, encode_sketch(sketch), norms.tobytes())

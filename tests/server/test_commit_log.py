@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import re
 import zlib
@@ -27,7 +28,7 @@ NAMES = ("first", "second", "third")
 def etcd_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_log, "LEASE_SECONDS", 1000)
     monkeypatch.setattr(etcd_log, "_HEDGE_SECONDS", 1000)  # A repeated campaign may report a win as a loss.
-    with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=1, use_etcd=True) as cluster:
+    with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=3, site_count=3, use_etcd=True) as cluster:
         for server in (*cluster.config.get_servers("etcd"), *cluster.config.get_servers("replica")):
             cluster.processes[server.name].start()
         wait_until(lambda: all(map(EtcdGateway(cluster.config).is_voting, cluster.config.get_servers("etcd"))))
@@ -35,9 +36,9 @@ def etcd_cluster(tmp_path, monkeypatch):
 
 
 @contextlib.asynccontextmanager
-async def open_etcd_log(config):
+async def open_etcd_log(config, site="a"):
     transport = Transport(config, OPERATOR)
-    log = etcd_log.EtcdLog(transport, "a")
+    log = etcd_log.EtcdLog(transport, site)
     yield log
     await asyncio.gather(transport.close(), log._client.aclose())
 
@@ -170,3 +171,22 @@ def test_sqlite_log_uses_no_syntax_newer_than_the_oldest_supported_library(tmp_p
 
     assert asyncio.run(hold_leadership())
     assert statements and not re.search("RETURNING|json_", " ".join(statements))
+
+
+def test_etcd_leader_moves_to_the_coordinators_site(etcd_cluster):
+    config = etcd_cluster.config
+    gateway = EtcdGateway(config)
+    members = config.get_servers("etcd")
+
+    def is_etcd_leader(member):
+        status = gateway.call(member, "maintenance/status", {})
+        return status.get("leader") == status["header"]["member_id"]
+
+    async def move_leader(site):
+        async with open_etcd_log(config, site) as log:
+            await log.move_leader()
+
+    assert len({member.site for member in members}) == 3
+    for member in members:
+        asyncio.run(move_leader(member.site))
+        wait_until(functools.partial(is_etcd_leader, member))

@@ -33,7 +33,8 @@ def test_commits_and_workers_use_the_values_of_the_manifest(tmp_path):
         with pullpush.Client(cluster.config.path) as client:
             settings = client.get_manifest().settings
     assert 'outer_momentum = "auto"' in cluster.config.path.read_text()
-    assert worker.verified_commit.outer_coefficients == (1.3, 0.35)
+    first_horizon = 1 + (1 / (1 - 0.35) - 1) / 20  # in round 1 of a warm-up of 20 rounds
+    assert worker.verified_commit.outer_coefficients == pytest.approx((1.3, 1 - 1 / first_horizon))
     assert settings["algorithm.outer_momentum"] == worker.algorithm.outer_momentum == 0.35
 
 
@@ -59,3 +60,10 @@ def test_run_of_the_first_release_keeps_its_values_if_the_cluster_file_omits_the
     manifest = Store(STORED_RUN).read_record(0).manifest
     settings = manifest.get_algorithm(config)
     assert (settings.outer_rate, settings.outer_momentum, settings.drift_decay) == (1.3, 0.9, 0.97)
+
+
+def test_run_of_the_first_release_keeps_its_encodings_in_a_large_fleet():
+    config = create_config(worker_count=256)
+    settings = Store(STORED_RUN).read_record(0).manifest.get_algorithm(config)
+    assert (settings.upload_bits, settings.download_bits) == (4, 8)
+    assert create_manifest(config).get_algorithm(config).download_bits == 3

@@ -112,7 +112,8 @@ def test_invalid_contribution_is_refused_with_its_reason(idle_run, changes, reas
 @pytest.mark.parametrize(
     ("server", "paths"),
     [
-        (AGGREGATOR, ["link", "reduce", "exchange/1/a/0", "probe", "unknown"]),
+        (AGGREGATOR, ["link", "exchange/1/a/0", "probe", "whitening", "unknown"]),
+        ("replica-0", ["add-filter/1/a/0", "add-evaluations", "evaluations", "hold-head", "resume", "retain"]),
         ("replica-0", ["status", "records", "commit", "prepare", "initialize", "filter/1/a/0", "snapshot/0/a/0"]),
         ("coordinator-0", ["status", "revoke"]),
     ],

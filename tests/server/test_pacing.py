@@ -101,6 +101,13 @@ def test_run_that_fits_with_its_fixed_deadline_is_unchanged(round_count, cost, d
     assert step_counts == [LOCAL_STEPS] * round_count
 
 
+def test_run_near_its_end_skips_nothing_if_no_round_fits():
+    cost = RoundCost(0.1, 1.0)
+    seconds = 1e6 + 951 * get_round_seconds(cost, LOCAL_STEPS) + 2 - cost.overhead_seconds
+    step_counts, _ = simulate_run(1000, seconds, cost, {950: 1e6})
+    assert step_counts == [LOCAL_STEPS] * 1000
+
+
 def test_late_run_orders_no_fewer_steps_than_its_fixed_deadline_allows():
     cost = RoundCost(0.1, 0.1)
     step_counts, seconds_left = simulate_run(60, 50 * get_round_seconds(cost, 20), cost, deadline_steps=20)

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from pullpush.errors import UnavailableError
+from pullpush.server.coordinator import silence_timeout
 from pullpush.server.coordinator.peer_watch import PeerWatch
 
 
@@ -37,3 +38,25 @@ def test_coordinator_is_lost_only_if_a_majority_suspects_it(replies, expected):
 
     probed = set()
     assert asyncio.run(watch_peers()) == expected
+
+
+def test_late_answer_lengthens_the_timeout_of_later_probes(monkeypatch):
+    monkeypatch.setattr(silence_timeout, "STARTUP_SECONDS", 0)
+    monkeypatch.setattr(silence_timeout, "SHORT_TIMEOUT_SECONDS", 0.01)
+    silent_hosts = []
+
+    async def call(name, *arguments):
+        await asyncio.sleep(0.1)
+        silent_hosts.append(watch.list_silent_hosts())
+        return set()
+
+    async def watch_peers():
+        task = asyncio.create_task(watch.run())
+        while len(silent_hosts) < 2:
+            await asyncio.sleep(0.01)
+        task.cancel()
+
+    config = SimpleNamespace(get_servers=lambda role: [SimpleNamespace(name="leader", host="first-host")])
+    watch = PeerWatch(SimpleNamespace(config=config, call=call), "own")
+    asyncio.run(watch_peers())
+    assert silent_hosts[:2] == [{"first-host"}, set()]

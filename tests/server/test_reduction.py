@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from pullpush.algorithm.codec import decode, encode
+from pullpush.algorithm.codec import decode, encode, list_segments
+from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
@@ -26,7 +27,9 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
             weights=weights[rows].tobytes(),
             **fields,
         )
-        reductions.append(create_reduction(config.algorithm, slicing, plan, [payloads[row] for row in rows]))
+        reductions.append(
+            create_reduction(slicing.manifest.get_algorithm(config), slicing, plan, [payloads[row] for row in rows])
+        )
     owner = reductions[0]
     summing = [
         (name, source) for name, source in zip(sources, reductions, strict=True) if name in owner.summing_sources
@@ -34,9 +37,11 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
     segments = []
     for number in range(len(owner.segment_sizes)):
         site_segments = [reduction.sum_segment(name, number) for name, reduction in summing]
-        assert list(map(len, site_segments)) == [
-            source.split_site_sum(source.site_sum_size)[number] for _, source in summing
-        ]
+        expected_sizes = [source.split_site_sum(source.site_sum_size)[number] for _, source in summing]
+        if summing and index in slicing.parameter_indices and slicing.manifest.download_bits < 8:
+            blocks = list_segments(slicing.get_value_count(index))[number]
+            expected_sizes[0] = 4 * BLOCK_SIZE * (blocks.stop - blocks.start)  # The owner's own sum is float32.
+        assert list(map(len, site_segments)) == expected_sizes
         segments.append(owner.combine_segment(number, site_segments))
     received = np.empty(slicing.get_aggregate_size(index), np.uint8)
     views = slicing.order_by_segment(index, received)
@@ -46,7 +51,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
     return received
 
 
-@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2)])
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2), (3, 0.3)])
 def test_site_sums_add_up_to_the_weighted_sum(bits, tolerance):
     config = create_config(algorithm=AlgorithmSettings(upload_bits=32, download_bits=bits))
     slicing = create_slicing(LARGE_SPECS, 1, bits)
@@ -97,7 +102,7 @@ def test_aggregator_without_contributions_has_an_empty_site_sum(rule):
     for index in slicing.indices:
         fields = {"round": 1, "attempt": "a", "owner": "own", "sources": ["other"], "tokens": [], "weights": b""}
         reduction = create_reduction(
-            config.algorithm,
+            slicing.manifest.get_algorithm(config),
             slicing,
             ReducePlan(slice_index=index, contributor_count=9, byzantine_count=0, **fields),
             [],

@@ -7,9 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.messages import Refusal
 from pullpush.server.coordinator.exchange import find_slow_sites
-from pullpush.server.coordinator.placement import place_slices
+from pullpush.server.coordinator.placement import choose_channel_block_count, place_slices
 from pullpush.server.coordinator.round_state import GRACE_FRACTION, RESEND_SECONDS, RoundState, estimate_deadline
 from tests.server.builders import create_config, create_header, create_receipt, create_slicing, list_live_aggregators
 
@@ -187,6 +188,29 @@ def test_site_with_slow_links_owns_no_slice(slow_seconds, expected_owner_sites):
     placement = place_slices(config, slicing, live, slow_sites=find_slow_sites(config, arrivals))
     assert {sites[name] for name in placement.owners} == set(expected_owner_sites)
     assert {sites[name] for name in placement.sites["d"]} == {"d"}
+
+
+@pytest.mark.parametrize("lost", [["aggregator-0"], ["aggregator-0", "aggregator-1"]])
+def test_new_leader_moves_only_the_slices_and_the_owners_of_lost_aggregators(lost):
+    config = create_config()
+    slicing = create_slicing(slice_count=8)
+    live = list_live_aggregators(config)
+    before = place_slices(config, slicing, live)
+    after = place_slices(config, slicing, {name: live[name] for name in live if name not in lost})
+    for old_names, new_names in zip(
+        [before.owners, *before.sites.values()], [after.owners, *after.sites.values()], strict=True
+    ):
+        assert all(new == old or old in lost for old, new in zip(old_names, new_names, strict=True))
+
+
+@pytest.mark.parametrize(("buffer_count", "expected_fraction"), [(0, 1), (50_000, 0.74), (10**7, 0.52)])
+def test_aggregator_with_the_buffers_gets_a_smaller_slice(buffer_count, expected_fraction):
+    specs = [TensorSpec("weight", "float32", (25_000_000,)), TensorSpec("mean", "float32", (buffer_count,), "buffer")]
+    layout = Layout(specs if buffer_count else specs[:1])
+    ranges = layout.split_blocks(8, choose_channel_block_count(layout, 8, 2 + 3))
+    assert [blocks.start for blocks in ranges] == [0, *(blocks.stop for blocks in ranges[:-1])]
+    assert ranges[-1].stop == len(layout.block_tensors)
+    assert (ranges[-1].stop - ranges[-1].start) / ranges[0].stop == pytest.approx(expected_fraction, abs=0.01)
 
 
 def test_owners_are_spread_evenly_over_the_sites():

@@ -14,13 +14,14 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
-from pullpush.server.aggregator.reduction import ParameterReduction
+from pullpush.server.aggregator.reduction import ParameterReduction, Residuals
 from pullpush.server.aggregator.service import Aggregator
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.transport.certificate_authority import create_credentials
 from tests.server.builders import create_config, create_slicing
 
 SLICING = create_slicing((TensorSpec("weight", "float32", (400_000,)),), 1)  # Four segments, the last a short one.
+SETTINGS = SLICING.manifest.get_algorithm(create_config())
 NAMES = ["aggregator-0", "aggregator-1"]
 
 
@@ -51,8 +52,8 @@ async def start_exchange(directory):
     for service, value, reduction_type in zip(services, (1, 2), (ParameterReduction, GatedReduction), strict=True):
         fields = {"round": 1, "attempt": "a", "slice_index": 0, "owner": NAMES[0], "sources": NAMES, "tokens": [0]}
         plan = ReducePlan(contributor_count=2, byzantine_count=0, weights=np.float32(1).tobytes(), **fields)
-        payload = encode(np.full(SLICING.get_value_count(0), value, np.float32), config.algorithm.upload_bits)
-        reduction = reduction_type(config.algorithm, SLICING, plan, [payload])
+        payload = encode(np.full(SLICING.get_value_count(0), value, np.float32), SETTINGS.upload_bits)
+        reduction = reduction_type(SETTINGS, SLICING, plan, [payload], Residuals({}, {}))
         reduction.gate = gate
         jobs.append(SliceJob(service.name, service.transport, reduction))
     services[0]._state.jobs[1, "a", 0] = jobs[0]

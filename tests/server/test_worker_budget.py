@@ -74,7 +74,8 @@ def compute_allowance(limit, seconds):
 
 def get_aggregator_limits(config):
     with pullpush.Client(config.path) as client:
-        return compute_aggregator_limits(Slicing(client.get_manifest()), config.algorithm.upload_bits)
+        manifest = client.get_manifest()
+    return compute_aggregator_limits(Slicing(manifest), manifest.get_algorithm(config).upload_bits)
 
 
 async def send_request(config, worker, server, path):

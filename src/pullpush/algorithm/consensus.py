@@ -10,8 +10,8 @@ import math
 
 import numpy as np
 
-from pullpush.algorithm.codec import encode
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel
+from pullpush.algorithm.codec import Encoded, get_encoded_size, list_segments
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel, create_aligned_array
 from pullpush.algorithm.settings import ResolvedSettings
 
 # The drift correction divides by one round's learning rate and is multiplied by a later round's, so it amplifies any
@@ -67,6 +67,8 @@ class ConsensusState:
     3. `record_work`, then `encode_update` for every slice;
     4. `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the next
        `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
+
+    Step 4 can begin before the commit with `absorb_tentatively`, which only `confirm_absorption` makes final.
     """
 
     def __init__(self, settings: ResolvedSettings, block_tensors: Indices, gain_factor: float = 1.0) -> None:
@@ -74,13 +76,20 @@ class ConsensusState:
         self._drift_gain = settings.drift_gain * gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
-        self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
+        self.start = create_aligned_array(size, np.zeros)
+        self.local = create_aligned_array(size, np.zeros)
+        self.correction = create_aligned_array(size, np.zeros)
+        self._residual = create_aligned_array(size, np.zeros)
         self._block_gains = np.zeros(len(block_tensors), np.float32)
         self._residual_factors = np.ones(len(block_tensors), np.float32)
         # Per block, the learning rate summed over H steps: in the previous round, and its decaying maximum.
         self._previous_rates = np.zeros(len(block_tensors), np.float32)
         self._peak_rates = np.zeros_like(self._previous_rates)
         self._squared_deviation: float | None = None
+        # `local` and `correction` from before `absorb_tentatively`, valid in `_saved_ranges`.
+        self._saved_local = create_aligned_array(size)
+        self._saved_correction = create_aligned_array(size)
+        self._saved_ranges: list[slice] = []
 
     def begin_round(self, model: Floats, spread: float) -> None:
         """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
@@ -88,6 +97,7 @@ class ConsensusState:
         The push is relative to that spread, so the offset vanishes with the learning rate. Under a lasting offset, the
         run optimizes the workers' starts and not the committed model: see journal/push-schedule.md.
         """
+        self.revert_absorption()
         if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
             self.start[:] = self.local[:] = model
             self._residual[:] = 0
@@ -115,9 +125,16 @@ class ConsensusState:
 
     def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:
         """Returns the payload of `local - start` in `blocks`, with error feedback."""
-        values = get_value_range(blocks)
-        _add_difference(self.local[values], self.start[values], self._residual_factors[blocks], self._residual[values])
-        return encode(self._residual[values], self._settings.upload_bits, output=output)
+        local, start, residual = (array[get_value_range(blocks)] for array in (self.local, self.start, self._residual))
+        factors = self._residual_factors[blocks]
+        bits = self._settings.upload_bits
+        payload = np.empty(get_encoded_size(len(local), bits), np.uint8) if output is None else output
+        encoded = Encoded(payload, len(local), bits)
+        for segment in list_segments(len(local)):
+            values = get_value_range(segment)
+            _add_difference(local[values], start[values], factors[segment], residual[values])
+            encoded.encode_blocks(segment.start, residual[values])
+        return payload
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
@@ -132,8 +149,29 @@ class ConsensusState:
             self.correction[values],
         )
 
+    def absorb_tentatively(self, update: Floats, previous_model: Floats, blocks: slice) -> None:
+        """Like `absorb_aggregate`, for an aggregate that may never commit, or may commit without this update."""
+        values = get_value_range(blocks)
+        self._saved_local[values] = self.local[values]
+        self._saved_correction[values] = self.correction[values]
+        self._saved_ranges.append(values)
+        self.absorb_aggregate(update, previous_model, blocks)
+
+    def confirm_absorption(self) -> None:
+        """Keeps what was absorbed tentatively, because its commit included this update."""
+        self._saved_ranges = []
+
+    def revert_absorption(self) -> None:
+        """Restores the exact state from before any unconfirmed `absorb_tentatively`."""
+        for values in self._saved_ranges:
+            self.local[values] = self._saved_local[values]
+            self.correction[values] = self._saved_correction[values]
+            self._squared_deviation = None
+        self._saved_ranges = []
+
     def reset(self) -> None:
         """Forgets the offset and the drift correction, after local training diverged."""
+        self.revert_absorption()
         self.correction[:] = 0
         self._peak_rates[:] = 0
         self._squared_deviation = None

@@ -15,6 +15,12 @@ SKEW_FACTOR = 3.0
 """The weight of the committed statistics per unit of skew, which is the share of a layer's variance in the offset."""
 MAX_COMMITTED_WEIGHT = 0.5
 """The limit of that weight at the peak learning rate. A deep network diverges on committed statistics alone."""
+DAMPING_EXPONENT = 0.5
+"""The weight of the batch's statistics is multiplied by `1 - step_damping` to this power."""
+DAMPING_RAMP_STEP_COUNT = 1000
+"""That factor falls from 1 at no more than its inverse per step, since a deep network is least stable at its start."""
+MAX_MEAN_RATIO = 4.0
+"""Of a layer's squared mean to its variance. The committed statistics lose their weight between this and twice this."""
 OFFSET_RATE = 0.3
 """The part of its measured error by which an offset moves each round."""
 ANCHOR_WEIGHT = 0.05
@@ -47,6 +53,7 @@ class FleetStatistics:
         self.averaging_rate = 2 / (self.window + 1)
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
+        self._local_steps = local_steps
         self._round_number = 0
         self._finished_round_number: int | None = None
         self._peak_learning_rate = 0.0
@@ -61,7 +68,12 @@ class FleetStatistics:
         self._has_offsets = np.zeros(shape[1], np.bool_)
 
     def begin_round(
-        self, round_number: int, buffers: Doubles, learning_rate: float, tracked_batch_counts: list[int] | None = None
+        self,
+        round_number: int,
+        buffers: Doubles,
+        learning_rate: float,
+        tracked_batch_counts: list[int] | None = None,
+        step_damping: float = 0.0,
     ) -> None:
         """Takes the committed buffers, the first step's learning rate, and each layer's batch count (0 if unknown)."""
         if self._finished_round_number != round_number - 1:
@@ -69,7 +81,11 @@ class FleetStatistics:
         self._round_number = round_number
         self._peak_learning_rate = max(self._peak_learning_rate, learning_rate)
         self._rate_factor = math.sqrt(learning_rate / self._peak_learning_rate) if self._peak_learning_rate else 1.0
+        ramp_factor = 1 - (round_number - 1) * self._local_steps / DAMPING_RAMP_STEP_COUNT
+        self._damping_factor = max(math.pow(1 - step_damping, DAMPING_EXPONENT), ramp_factor)
         self._committed = self._encode(buffers)
+        mean_ratios = self._average_by_layer(buffers[0] ** 2 * np.exp(-2 * self._committed[1]))
+        self._uncentered_fractions = np.clip(mean_ratios / MAX_MEAN_RATIO - 1, 0, 1)
         self._start, self._end = np.full((2, *buffers.shape), np.nan)
         # A layer that has never trained has no function to preserve, so its offsets start at zero.
         has_trained = self._average_by_layer((buffers[0] != 0) | (buffers[1] != 1)) > 0
@@ -151,11 +167,17 @@ class FleetStatistics:
         """Returns the weight of the batch's statistics; the committed statistics have the rest.
 
         Batch statistics keep training stable, but hide from the gradient what the worker's samples have in common,
-        which under label skew is their class. So their weight falls with the skew and with the learning rate.
+        which under label skew is their class. So their weight falls with the skew and with the learning rate, and
+        with the step damping, which gives a part of the same stability.
+
+        Committed statistics leave the mean input in the gradient, whose curvature grows with its square. So in a
+        layer whose inputs are far from centered, only the learning rate lowers the weight.
         """
         squares = self._offsets[0] ** 2
         skews = self._average_by_layer(squares / (squares + np.exp(2 * self._offsets[1])))
         weights: Doubles = self._rate_factor * (1 - np.minimum(SKEW_FACTOR * skews, MAX_COMMITTED_WEIGHT))
+        weights *= self._damping_factor
+        weights += self._uncentered_fractions * (self._rate_factor - weights)
         weights[self._is_initial] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
         return weights

@@ -1,6 +1,9 @@
 """Array types and the decorator shared by the Numba kernels."""
 
+import inspect
+import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -18,7 +21,33 @@ ByteGroup = tuple[Bytes, ...]
 GROUP_SIZE = 16
 """The length of a ByteGroup. A kernel that takes a group needs the GIL once for all of its arrays."""
 
+_CACHE_LINE_BYTES = 64
+
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def create_aligned_array(value_count: int, allocate: Callable[..., Floats] = np.empty) -> Floats:
+    """Returns an array that starts on a cache line. A vector store that spans two lines takes twice as long."""
+    values = allocate(value_count + _CACHE_LINE_BYTES // 4, np.float32)
+    return values[-values.ctypes.data % _CACHE_LINE_BYTES // 4 :][:value_count]
+
+
+def compile_block_function(function: _Function) -> _Function:
+    """Compiles a function that kernels call for each block. It cannot allocate, and always uses plain IEEE operations.
+
+    It counts no references to its arrays, which would take as long as decoding the block.
+    """
+    import numba
+
+    options: dict[str, Any] = {"forceinline": True, "_nrt": False, "error_model": "numpy", "fastmath": False}
+    return cast(_Function, numba.njit(**options)(function))
+
+
+def _hash_callee_files(function: Callable[..., Any]) -> int:
+    """Returns a checksum of the other source files whose compiled functions `function` calls."""
+    callees: list[Any] = [function.__globals__.get(name) for name in function.__code__.co_names]
+    paths = {inspect.getfile(callee.py_func) for callee in callees if hasattr(callee, "py_func")}
+    return zlib.crc32(b"".join(Path(path).read_bytes() for path in sorted(paths - {inspect.getfile(function)})))
 
 
 def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
@@ -45,6 +74,8 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
     def decorate(function: _Function) -> _Function:
         if inline:
             return cast(_Function, numba.njit(inline="always")(function))
+        # Numba names a cache entry after the function, and invalidates it only when the function's own file changes.
+        function.__qualname__ += f"_{_hash_callee_files(function):x}"
         signature = tuple(argument_types[kind] for name, kind in function.__annotations__.items() if name != "return")
         fastmath = {"reassoc"} if reassociate else False
         options: dict[str, Any] = {"nogil": True, "cache": True, "error_model": "numpy", "fastmath": fastmath}

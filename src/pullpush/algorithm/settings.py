@@ -10,7 +10,8 @@ if TYPE_CHECKING:
     Rule = str
 else:
     Rule = Literal[*RULES]
-Bits = Literal[4, 8, 32]
+UploadBits = Literal[2, 3, 4, 8, 32]
+DownloadBits = Literal[3, 4, 8, 32]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 SecondMoment = Literal["tensor", "output", "element"]
 Auto = Literal["auto"]
@@ -38,6 +39,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     drift_decay: Fraction | Auto = AUTO
 
     # Local training
+    step_damping: Annotated[float, Meta(ge=0, lt=1)] | Auto = AUTO
+    """The part of a local step that is undone in the stiffest directions: see damping.py."""
     batch_norm: Literal["fleet", "local"] = "fleet"
     """Whose statistics BatchNorm layers train on. "local" leaves the layers as they are, which saves a few percent of a
     step, suits IID shards and costs up to 30 points under label skew: see journal/fleet-batch-norm.md."""
@@ -46,13 +49,9 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md."""
 
     # Encoding
-    upload_bits: Bits = 4
-    download_bits: Bits = 8
-
-    @property
-    def site_sum_bits(self) -> Bits:
-        """Encoding of the sums that cross site links."""
-        return 32 if self.download_bits == 32 else 8
+    upload_bits: UploadBits | Auto = AUTO
+    download_bits: DownloadBits | Auto = AUTO
+    """Also of the sums that cross site links."""
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
@@ -66,4 +65,7 @@ class ResolvedSettings(AlgorithmSettings, frozen=True, kw_only=True):
     outer_momentum: float
     drift_gain: float
     drift_decay: float
+    step_damping: float
     second_moment: SecondMoment
+    upload_bits: UploadBits
+    download_bits: DownloadBits

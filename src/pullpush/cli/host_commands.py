@@ -7,7 +7,17 @@ from typing import Annotated
 import typer
 
 from pullpush.algorithm.settings import Rule
-from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
+from pullpush.cli.options import (
+    AsJson,
+    ClusterFilePath,
+    Command,
+    FinishBy,
+    InitialModel,
+    Quorum,
+    Settings,
+    find_cluster_file,
+    print_result,
+)
 from pullpush.config import MAX_WORKER_COUNT, Config
 
 Host = Annotated[str | None, typer.Option(help="The host's name in the cluster file; by default that of the bundle.")]
@@ -28,18 +38,33 @@ def init(
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     template: Annotated[Path | None, typer.Option(help="An earlier run's cluster file to take the rest from.")] = None,
+    settings: Settings = None,
     as_json: AsJson = False,
 ) -> None:
     """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
     from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, list_obsolete_bundles, write_bundles
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
     from pullpush.launcher.initial_model import prepare_initial_model
+    from pullpush.launcher.overrides import parse_overrides
+    from pullpush.storage.provenance import record_provenance
 
     plan = ClusterPlan(
-        servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
+        servers,
+        workers,
+        workers_per_host,
+        first_port,
+        rounds,
+        local_steps,
+        quorum,
+        rule,
+        finish_by,
+        find_cluster_file(template) if template else None,
+        parse_overrides(settings),
     )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model)
+    if command:
+        record_provenance(config.path.parent, command)
     bundles = write_bundles(config)
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
@@ -61,12 +86,14 @@ def init(
 def check(
     cluster_file: ClusterFilePath,
     wait_seconds: Annotated[int, typer.Option(min=0, help="How long to wait for servers that are starting.")] = 0,
+    step_seconds: Annotated[float | None, typer.Option(help="A local step's duration; adds a plan of the run.")] = None,
+    finish_by: FinishBy = None,
     as_json: AsJson = False,
 ) -> None:
     """Check placement, certificates, reachability, link rates and disk space. Exits with 1 if there is an error."""
     from pullpush.launcher.deploy.preflight import run_checks
 
-    findings = run_checks(Config.load(cluster_file), wait_seconds)
+    findings = run_checks(Config.load(cluster_file), wait_seconds, step_seconds, finish_by)
     has_error = any(finding.level == "error" for finding in findings)
     text = "\n".join(f"{finding.level:<8} {finding.topic:<13} {finding.message}" for finding in findings)
     print_result(as_json, {"passed": not has_error, "findings": findings}, text)

@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import tempfile
 from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
@@ -18,18 +19,26 @@ if TYPE_CHECKING:
     from pullpush.inspection.run_files import RunFiles
     from pullpush.protocol.records import Record
 
-RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory or an archive.")]
+RunPath = Annotated[
+    str,
+    typer.Argument(metavar="RUN", help="A cluster file, a run's output directory, or an archive's directory or URL."),
+]
 Overwrite = Annotated[bool, typer.Option("--overwrite", help="Replace the file, whatever it holds.")]
-_DEFAULT_RUN = Path(CLUSTER_FILE_NAME)
+_DEFAULT_RUN = CLUSTER_FILE_NAME
+_AVERAGE_FILE_NAME = "average.safetensors"
 
 
-def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
+def status(
+    run: RunPath = _DEFAULT_RUN,
+    timeout_seconds: Annotated[float, typer.Option(min=0.1, max=60, help="For each server to answer.")] = 0.8,
+    as_json: AsJson = False,
+) -> None:
     """Show the round, the estimated finish and what the run is waiting for."""
     from pullpush.inspection.overview import read_overview
     from pullpush.inspection.overview_text import format_overview
 
-    with _open_run(run, timeout_seconds=5) as (client, files):
-        overview, _ = read_overview(client, files)
+    with _open_run(run, timeout_seconds=timeout_seconds / 2) as (client, files):
+        overview, _ = read_overview(client, files, timeout_seconds)
     print_result(as_json, overview, format_overview(overview))
 
 
@@ -49,15 +58,45 @@ def log(
 
 def export(
     run: RunPath = _DEFAULT_RUN,
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("model.safetensors"),
+    output: Annotated[Path | None, typer.Option("--output", "-o", help="By default model.safetensors.")] = None,
     round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the newest round.")] = None,
+    best: Annotated[bool, typer.Option("--best", help="The best evaluated round, to best.safetensors.")] = False,
+    average_last: Annotated[int | None, typer.Option(min=1, help="Average this many, to average.safetensors.")] = None,
+    average_decay: Annotated[float | None, typer.Option(help="Average with this decay per round, as 0.9.")] = None,
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
-    """Write a committed model as safetensors, after checking its hash."""
-    with _open_run(run) as (client, _), _explain_write_errors(output):
-        record = client.export(output, round_number, overwrite=overwrite)
-    _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
+    """Write a committed model as safetensors, after checking its hash, or an average that ends in that model."""
+    from pullpush.inspection.promotion import check_exported_head, export_best_round, find_best_round
+    from pullpush.inspection.summary import BEST_MODEL_FILE_NAME, MODEL_FILE_NAME
+
+    if best and round_number is not None:
+        raise ConfigError("give --best or --round, not both")
+    is_average = average_last is not None or average_decay is not None
+    model_file_name = BEST_MODEL_FILE_NAME if best else MODEL_FILE_NAME
+    output = output or Path(_AVERAGE_FILE_NAME if is_average else model_file_name)
+    with _open_run(run) as (client, files):
+        if round_number is None:
+            _wait_for_evaluator(client, files)
+        if best:
+            round_number = find_best_round(client, files)
+        if is_average:
+            with _explain_write_errors(output):
+                rounds = client.export_average(
+                    output, round_number, round_count=average_last, decay=average_decay, overwrite=overwrite
+                )
+            (record,) = client.get_records(rounds[-1], rounds[-1])
+            document = {"first_round": rounds[0], "round": record.round, "path": str(output)}
+            print_result(as_json, document, f"Exported the average of rounds {rounds[0]} to {record.round} to {output}")
+        else:
+            with _explain_write_errors(output):
+                if best and round_number is not None:
+                    record = export_best_round(client, round_number, output, overwrite=overwrite)
+                else:
+                    record = client.export(output, round_number, overwrite=overwrite)
+            _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
+        if round_number is None:
+            check_exported_head(client, files, record, output)
 
 
 def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
@@ -69,19 +108,34 @@ def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
     with _open_run(run) as (client, _):
         total = client.get_head().round + 1
         is_quiet = not console.is_terminal
-        *_, record = track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)
-    _print_commit(as_json, record, f"Verified rounds 0 to {record.round}")
+        records = [*track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)]
+    first_round = records[0].round
+    fields = {"first_round": first_round} if first_round else {}
+    _print_commit(as_json, records[-1], f"Verified rounds {first_round} to {records[-1].round}", **fields)
 
 
 def archive(
     run: RunPath,
-    directory: Annotated[Path, typer.Argument(help="A new directory, or an earlier archive of this run to update.")],
+    directory: Annotated[str, typer.Argument(help="A new directory or fsspec URL, or an earlier archive of this run.")],
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Copy each new round until the run ends.")] = False,
+    keep_rounds: Annotated[
+        int | None,
+        typer.Option(min=1, help="Delete older rounds from the replicas once the archive has verified them."),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Copy every committed round to a directory that the other commands can read with no server up."""
-    with _open_run(run) as (client, _), _explain_write_errors(directory):
-        record = client.archive(directory)
-    _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {directory}", path=str(directory))
+    """Copy every committed round to a directory or a URL that the other commands can read with no server up."""
+    from pullpush.storage.url_store import open_store
+
+    location = open_store(directory).location
+    with _open_run(run) as (client, files), _explain_write_errors(location):
+        record = client.archive(
+            directory,
+            follow=follow,
+            keep_rounds=keep_rounds,
+            wait_for_evaluations=lambda: _wait_for_evaluator(client, files),
+        )
+    _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {location}", path=location)
 
 
 def revoke(
@@ -136,24 +190,40 @@ def metrics(
 
 
 @contextlib.contextmanager
-def _open_run(run: Path, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
+def _open_run(run: str, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
     from pullpush.client import Client
     from pullpush.inspection.run_files import RunFiles
+    from pullpush.storage.archive import EVALUATIONS_FILE_NAME
+    from pullpush.storage.url_store import is_url, open_store
 
-    files = RunFiles.locate(run)
-    with Client(files.source, timeout_seconds=timeout_seconds) as client:
-        yield client, files
+    if not is_url(run):
+        files = RunFiles.locate(run)
+        with Client(files.source, timeout_seconds=timeout_seconds) as client:
+            yield client, files
+        return
+    with Client(run, timeout_seconds=timeout_seconds) as client, tempfile.TemporaryDirectory() as directory:
+        store = open_store(run)
+        for name in (CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME):
+            if store.has_file(name):
+                Path(directory, name).write_bytes(store.read_file(name).data)
+        yield client, RunFiles(Path(directory), Path(directory, CLUSTER_FILE_NAME))
+
+
+def _wait_for_evaluator(client: "Client", files: "RunFiles") -> None:
+    from pullpush.inspection.promotion import wait_for_running_evaluator
+
+    wait_for_running_evaluator(client, files, lambda message: print(message, file=sys.stderr))
 
 
 @contextlib.contextmanager
-def _explain_write_errors(path: Path) -> Iterator[None]:
+def _explain_write_errors(path: Path | str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
         raise ConfigError(f"{path} cannot be written: {error.strerror}") from None
 
 
-def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> None:
+def _print_commit(as_json: bool, record: "Record", text: str, **fields: object) -> None:
     document = {"round": record.round, "model_hash": record.commit.model_hash, "is_final": record.commit.is_final}
     remark = "" if record.commit.is_final else f"; the run had not finished at round {record.round}"
     print_result(as_json, document | fields, f"{text}{remark}; model hash {record.commit.model_hash}")

@@ -24,9 +24,10 @@ app = typer.Typer(
 )
 app.command(rich_help_panel="Train on one machine")(run_commands.demo)
 # As with torchrun, everything from the first word of the training command on belongs to that command.
-app.command(rich_help_panel="Train on one machine", context_settings={"allow_interspersed_args": False})(
-    run_commands.run
-)
+for script_command in (run_commands.run, run_commands.compare):
+    app.command(rich_help_panel="Train on one machine", context_settings={"allow_interspersed_args": False})(
+        script_command
+    )
 for function in (
     host_commands.init,
     host_commands.check,

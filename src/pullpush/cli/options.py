@@ -10,7 +10,7 @@ import typer
 from pullpush.config import CLUSTER_FILE_NAME
 
 
-def _find_cluster_file(path: Path) -> Path:
+def find_cluster_file(path: Path) -> Path:
     """A path that does not exist yet, as for `init`, names a directory unless it has a suffix."""
     is_directory = path.is_dir() or not (path.suffix or path.exists())
     return path / CLUSTER_FILE_NAME if is_directory else path
@@ -18,12 +18,16 @@ def _find_cluster_file(path: Path) -> Path:
 
 ClusterFilePath = Annotated[
     Path,
-    typer.Argument(metavar="CLUSTER_FILE", callback=_find_cluster_file, help="The cluster file, or its directory."),
+    typer.Argument(metavar="CLUSTER_FILE", callback=find_cluster_file, help="The cluster file, or its directory."),
 ]
 Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
 Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
-InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
+InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file or a PyTorch checkpoint to start from.")]
+Settings = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Any key of the cluster file, such as algorithm.push=0.1."),
+]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

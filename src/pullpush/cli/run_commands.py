@@ -1,4 +1,4 @@
-"""The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
+"""The commands that carry a run to its end: `demo`, `run`, `compare` and `wait`. Each imports only what it needs."""
 
 import sys
 from pathlib import Path
@@ -6,10 +6,20 @@ from typing import Annotated, Any
 
 import typer
 
-from pullpush.algorithm.settings import Rule
-from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
+from pullpush.algorithm.settings import AlgorithmSettings, Rule
+from pullpush.cli.options import (
+    AsJson,
+    ClusterFilePath,
+    Command,
+    FinishBy,
+    InitialModel,
+    Quorum,
+    Settings,
+    print_result,
+)
 from pullpush.config import MAX_WORKER_COUNT
-from pullpush.inspection.outcome import check_run_outcome
+from pullpush.extras import require_extra
+from pullpush.launcher.overrides import parse_overrides
 
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
@@ -19,6 +29,7 @@ RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
 OutputDirectory = Annotated[Path | None, typer.Option(help="By default a new or unfinished run in runs/.")]
+Evaluator = Annotated[str | None, typer.Option(metavar="COMMAND", help="Runs beside the run, for the promotion gate.")]
 
 _DEMO_SITE_COUNT = 4
 
@@ -38,11 +49,14 @@ def demo(
     seed: Seed = 0,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
+    settings: Settings = None,
     etcd: UseEtcd = None,
     output_directory: OutputDirectory = None,
     as_json: AsJson = False,
 ) -> None:
     """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers."""
+    require_extra("torch", "`pullpush demo`")
+    require_extra("report", "`pullpush demo`")
     from pullpush.demo.run import run_demo
     from pullpush.launcher.local.local_options import LocalOptions
 
@@ -58,6 +72,7 @@ def demo(
         workload={"--task": task, "--byzantine": byzantine, "--attack": attack},
         quorum=quorum,
         finish_by=finish_by,
+        overrides=parse_overrides(settings),
         use_etcd=etcd,
         output_directory=output_directory,
     )
@@ -75,11 +90,14 @@ def run(
     seed: Seed = 0,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
+    settings: Settings = None,
     etcd: UseEtcd = None,
     output_directory: OutputDirectory = None,
+    evaluator: Evaluator = None,
     as_json: AsJson = False,
 ) -> None:
-    """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
+    """Train with your script on a local cluster: one copy per worker, with PULLPUSH_WORKER_INDEX set."""
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.local.script_run import run_script
 
@@ -95,20 +113,61 @@ def run(
         workload={"command": command},
         quorum=quorum,
         finish_by=finish_by,
+        overrides=parse_overrides(settings),
         use_etcd=etcd,
         output_directory=output_directory,
     )
-    _print_summary(run_script(options, command), options.directory, as_json)
+    _print_summary(run_script(options, command, parse_evaluator_command(evaluator)), options.directory, as_json)
 
 
-def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
+def compare(
+    command: Command,
+    workers: Workers = 4,
+    rounds: Rounds = 20,
+    local_steps: LocalSteps = 100,
+    seed: Seed = 0,
+    initial_model: InitialModel = None,
+    settings: Settings = None,
+    output_directory: Annotated[Path | None, typer.Option(help="By default a new one in runs/.")] = None,
+    evaluator: Annotated[str | None, typer.Option(metavar="COMMAND", help="In place of a printed accuracy.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Train with your script twice on the same samples: as usual, and with gradients averaged at every step."""
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
+    from pullpush.launcher.local.comparison import compare_script, format_comparison
+    from pullpush.launcher.local.local_options import LocalOptions
+
+    options = LocalOptions(
+        command_name="compare",
+        worker_count=workers,
+        site_count=1,
+        rounds=rounds,
+        local_steps=local_steps,
+        rule=AlgorithmSettings().rule,
+        seed=seed,
+        warm_start=initial_model,
+        workload={"command": command},
+        quorum=None,
+        finish_by=None,
+        overrides=parse_overrides(settings),
+        use_etcd=False,
+        output_directory=output_directory,
+    )
+    comparison = compare_script(options, command, parse_evaluator_command(evaluator))
+    print_result(as_json, comparison, format_comparison(comparison))
+
+
+def wait(cluster_file: ClusterFilePath, evaluator: Evaluator = None, as_json: AsJson = False) -> None:
     """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
     from pullpush.launcher.deploy.wait import wait_for_run
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
 
-    _print_summary(wait_for_run(cluster_file), cluster_file.parent, as_json)
+    _print_summary(wait_for_run(cluster_file, parse_evaluator_command(evaluator)), cluster_file.parent, as_json)
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
+    from pullpush.inspection.outcome import check_run_outcome
+
     formats = {
         "rounds": "{} rounds",
         "wall_seconds": "{:.1f} s",
@@ -118,6 +177,7 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
     }
     figures = ", ".join(text.format(summary[name]) for name, text in formats.items() if summary.get(name) is not None)
     lines = [figures, f"Model:  {directory / 'model.safetensors'}", f"Hash:   {summary['model_hash']}"]
+    lines.append(f"Gate:   {summary['gate']['state']}: {summary['gate']['reason']}")
     if "report" in summary:
         lines.append(f"Report: {summary['report']}")
     print_result(as_json, summary | {"output_directory": str(directory)}, "\n".join(lines))

@@ -1,13 +1,15 @@
 """Rebuilds the model of any round from a snapshot and the aggregates after it."""
 
+import functools
 from typing import TYPE_CHECKING
 
 from pullpush.client.reader import RunReader
+from pullpush.errors import DeletedRoundError, IntegrityError
 from pullpush.protocol.records import Record
 from pullpush.storage.sources import Source
 
 if TYPE_CHECKING:
-    from pullpush.storage.model_state import ModelState
+    from pullpush.storage.model_state import ModelState, Slicing
 
 
 class ModelLoader:
@@ -18,22 +20,30 @@ class ModelLoader:
         self._state: ModelState | None = None
         self._state_round: int | None = None
 
+    @functools.cached_property
+    def slicing(self) -> "Slicing":
+        """The run's slices."""
+        # Imported here because it loads Numba, which reading records does not need.
+        from pullpush.storage.model_state import Slicing
+
+        # Not linked to the chain, which would read every record: the model hash covers the tensors that it names.
+        manifest = self._reader.run_read(lambda source: source.read_record(0)).manifest
+        assert manifest is not None
+        return Slicing(manifest)
+
     def get_state(self) -> "ModelState":
         """Returns the state, which holds the model of the last `load_round`."""
-        # Imported here because it loads Numba, which reading records does not need.
-        from pullpush.storage.model_state import ModelState, Slicing
+        from pullpush.storage.model_state import ModelState
 
         if self._state is None:
-            # Not linked to the chain, which would read every record: the model hash covers the tensors that it names.
-            manifest = self._reader.run_read(lambda source: source.read_record(0)).manifest
-            assert manifest is not None
-            self._state = ModelState(Slicing(manifest))
+            self._state = ModelState(self.slicing)
         return self._state
 
     def load_round(self, round_number: int | None) -> Record:
         """Sets the state to a round's model, by default the head's, and returns that round's record."""
         target_round = self._reader.resolve_round(round_number)
         (record,) = self._reader.get_records(target_round, target_round)
+        self._check_retention(target_round)
         state = self.get_state()
 
         async def replay_to_target(source: Source) -> None:
@@ -49,5 +59,14 @@ class ModelLoader:
             state.check_hash(record.commit)
             self._state_round = target_round
 
-        self._reader.run_read(replay_to_target)
+        try:
+            self._reader.run_read(replay_to_target)
+        except IntegrityError:
+            self._check_retention(target_round)  # The round's files may have been deleted during the replay.
+            raise
         return record
+
+    def _check_retention(self, round_number: int) -> None:
+        if (retention := self._reader.get_retention()).is_deleted(round_number):
+            message = f"round {round_number} cannot be read here: {retention.describe_deletion()}"
+            raise DeletedRoundError(message, retention.archive)

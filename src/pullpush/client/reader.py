@@ -3,22 +3,27 @@
 import asyncio
 import contextlib
 import operator
+import os
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
 from pullpush.concurrency import RETRY_SECONDS, LoopThread, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
-from pullpush.protocol.records import Record, RoundTimings
+from pullpush.protocol.messages import StoredEvaluations
+from pullpush.protocol.records import Record, Retention, RoundTimings
+from pullpush.protocol.replica_view import find_newest_retention
 from pullpush.storage.archive import check_archive_index
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.head import read_live_head, read_stored_head
 from pullpush.storage.record_chain import RecordChain
 from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.retention import read_retention
 from pullpush.storage.sources import Source
-from pullpush.storage.store import Store
+from pullpush.storage.store import BaseStore, Store
+from pullpush.storage.url_store import is_url, open_store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 
@@ -28,11 +33,11 @@ _Result = TypeVar("_Result")
 class RunReader:
     """Reads from the replicas while they answer, and otherwise from the directories on this machine."""
 
-    def __init__(self, path: Path, timeout_seconds: float) -> None:
-        self.path = path
+    def __init__(self, path: str | os.PathLike[str], timeout_seconds: float) -> None:
+        self.archive = open_store(path) if is_url(path) or Path(path).is_dir() else None
         self._timeout_seconds = timeout_seconds
         self._transport: Transport | None = None
-        self._first_config = None if self.path.is_dir() else Config.load(path)
+        self._first_config = None if self.archive else Config.load(path)
         self._source: Source = DirectorySource(self.stores)
         self._head: Record | None = None
         self._chain = RecordChain()
@@ -49,11 +54,16 @@ class RunReader:
         return self._transport.config if self._transport else self._first_config
 
     @property
-    def stores(self) -> list[Store]:
+    def stores(self) -> Sequence[BaseStore]:
         """The archive, or the directories of a one-host run's replicas as its cluster file lists them now."""
+        return [self.archive] if self.archive else self.local_stores
+
+    @property
+    def local_stores(self) -> list[Store]:
+        """Those of `stores` that are on this machine."""
         config = self.config
         if config is None:
-            return [Store(self.path)]
+            return [self.archive] if isinstance(self.archive, Store) else []
         replicas = config.get_servers("replica") if config.is_single_host else []
         return [Store(config.get_data_directory(replica.name)) for replica in replicas]
 
@@ -83,6 +93,22 @@ class RunReader:
         timings_by_round = {timings.round: timings for timings in all_timings}
         return [timings_by_round[round_number] for round_number in sorted(timings_by_round)]
 
+    def get_stored_evaluations(self) -> StoredEvaluations | None:
+        """Returns the replicas' copy of evaluations.jsonl, if they have one."""
+
+        async def read_evaluations(source: Source) -> StoredEvaluations | None:
+            return await source.read_evaluations() if isinstance(source, ReplicaSource) else None
+
+        if self.config and not self._head:
+            self.get_head()  # It selects the source.
+        return self.run_read(read_evaluations)
+
+    def get_retention(self) -> Retention:
+        """Returns which rounds the current source has deleted."""
+        if isinstance(self._source, ReplicaSource):
+            return self._thread.run(self._source.read_view(is_enough=lambda view: view.has_majority())).retention
+        return find_newest_retention(map(read_retention, self.local_stores))
+
     async def read_records(self, source: Source, first: int, last: int) -> list[Record]:
         """Returns rounds `first` to `last`. Raises IntegrityError unless they connect with the records read before."""
         records = await source.read_records(first, last)
@@ -94,15 +120,15 @@ class RunReader:
             if not (path := config.credentials_directory / OPERATOR.file_name).exists():
                 raise ConfigError(f"{path} is missing; use the cluster file that `pullpush init` wrote, not a bundle's")
             self._transport = Transport(config, OPERATOR)
-            self.replicas = ReplicaSource(self._transport)
+            self.replicas = ReplicaSource(self._transport, should_spread=True)
             start_task(self._transport.follow_config())
         elif self.stores[0].find_last_round() < 0:
-            raise ConfigError(f"{self.path} holds no committed round; give a cluster file or an archive")
+            raise ConfigError(f"{self.stores[0].location} holds no committed round; give a cluster file or an archive")
 
     def get_transport(self) -> Transport:
         """Raises UnavailableError for an archive."""
         if self._transport is None:
-            raise UnavailableError(f"{self.path} is an archive, which has no servers")
+            raise UnavailableError(f"{self.stores[0].location} is an archive, which has no servers")
         return self._transport
 
     def run_read(self, read: Callable[[Source], Coroutine[Any, Any, _Result]], *, refresh: bool = True) -> _Result:

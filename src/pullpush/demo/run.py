@@ -14,11 +14,11 @@ from pullpush.demo.training import Scenario
 from pullpush.errors import ConfigError
 from pullpush.inspection.report import write_report
 from pullpush.inspection.run_files import RunFiles
-from pullpush.launcher.initial_model import conform_tensors
+from pullpush.launcher.checkpoint import load_checkpoint
+from pullpush.launcher.initial_model import save_initial_model
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.processes import ManagedProcess
-from pullpush.storage.model_file import load_model, save_model
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
 
@@ -29,6 +29,10 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
             raise ConfigError(f"{option} {value} is unknown; use one of {', '.join(names)}")
     if math.isnan(byzantine_fraction):
         raise ConfigError("--byzantine must be a fraction from 0 to 1")
+    if key := next(
+        (key for key in options.overrides if key.startswith("workers.") and key.endswith((".count", ".site"))), None
+    ):
+        raise ConfigError(f"--set {key}: the demo's shards follow from --workers and --sites, so use those")
     attacker_count = 0
     if byzantine_fraction > 0:
         # The epsilon keeps a product such as 0.29 * 100 = 28.999... from being rounded down.
@@ -38,11 +42,8 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
 
     def write_initial_model(config: Config) -> None:
         tensors = get_tensors(task.create_model())
-        specs = describe_tensors(tensors)
-        arrays = convert_to_arrays(tensors)
-        if options.warm_start:
-            arrays = conform_tensors(load_model(options.warm_start)[0], specs, str(options.warm_start))
-        save_model(config.initial_model_path, arrays, specs)
+        checkpoint = load_checkpoint(options.warm_start) if options.warm_start else None
+        save_initial_model(config, convert_to_arrays(tensors), describe_tensors(tensors), checkpoint)
 
     with LocalRun.open(options, write_initial_model, task.shard_sizes) as run:
         path = run.config.path

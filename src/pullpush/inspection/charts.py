@@ -1,7 +1,9 @@
 """The report's charts, as SVG images."""
 
 import base64
+import functools
 import io
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,7 +13,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from pullpush.inspection.run_files import Evaluation
+from pullpush.inspection.evaluation import ACCURACY, Evaluation, group_by_metric
 from pullpush.inspection.run_statistics import RunStatistics
 
 _BLUE = "#2563eb"
@@ -38,12 +40,12 @@ def draw_charts(statistics: RunStatistics, evaluations: list[Evaluation]) -> lis
     def add_chart(title: str, caption: str, draw: Callable[[Axes], None], is_wide: bool = False) -> None:
         charts.append(Chart(title, caption, _render_image(draw, is_wide), is_wide))
 
-    if evaluations:
-        last = evaluations[-1]
-        add_chart("Held-out accuracy", "Of the committed model.", lambda axes: _draw_accuracy(axes, evaluations))
+    for metric, series in group_by_metric(evaluations).items():
+        last = series[-1]
+        add_chart(f"Held-out {metric}", "Of the committed model.", functools.partial(_draw_metric, evaluations=series))
         if last.class_accuracies:
             caption = f"At round {last.round}. Gray: no held-out samples."
-            add_chart("Accuracy per class", caption, lambda axes: _draw_classes(axes, last))
+            add_chart("Accuracy per class", caption, functools.partial(_draw_classes, evaluation=last))
     if statistics.timings:
         caption = "Collect is local training and upload. Other is time without a leader, or whose timings were lost."
         add_chart("Time per round", caption, lambda axes: _draw_phases(axes, statistics))
@@ -79,8 +81,17 @@ def _draw_line(axes: Axes, points: dict[int, float], color: str = _BLUE, label: 
     axes.grid(visible=True, axis="y", alpha=0.3)
 
 
-def _draw_accuracy(axes: Axes, evaluations: list[Evaluation]) -> None:
-    _draw_line(axes, {evaluation.round: evaluation.accuracy for evaluation in evaluations}, label="overall")
+def _draw_metric(axes: Axes, evaluations: list[Evaluation]) -> None:
+    def draw_values(values: dict[int, float | None], color: str, label: str) -> None:
+        points = {round_number: math.nan if value is None else value for round_number, value in values.items()}
+        _draw_line(axes, points, color, label)
+
+    draw_values({evaluation.round: evaluation.value for evaluation in evaluations}, _BLUE, "overall")
+    for index, site in enumerate(evaluations[-1].site_values):
+        values = {evaluation.round: evaluation.site_values.get(site) for evaluation in evaluations}
+        draw_values(values, f"C{index + 2}", f"site {site}")
+    if evaluations[0].metric != ACCURACY:
+        return
     classes = {
         evaluation.round: [value for value in evaluation.class_accuracies if value is not None]
         for evaluation in evaluations

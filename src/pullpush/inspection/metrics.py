@@ -1,9 +1,11 @@
 """Prometheus metrics of a whole run."""
 
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, generate_latest, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -11,6 +13,7 @@ from prometheus_client.registry import Collector
 
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
+from pullpush.inspection.gate import GateState
 from pullpush.inspection.overview import STATES, Overview, read_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LEFT_OUT_WINDOW, RunStatistics
@@ -81,6 +84,7 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauge("round", "The newest committed round.", overview.round)
     yield _create_gauge("last_commit_timestamp_seconds", "Unix time of the newest commit.", overview.committed_at)
     yield _create_gauge("accuracy", "Held-out accuracy of the newest evaluated model.", overview.accuracy)
+    yield from _describe_evaluations(overview)
     yield _create_gauges("workers", "Workers in the cluster file.", "site", overview.site_sizes)
     left_out_counts = Counter(worker.site for worker in overview.left_out_workers)
     left_out = {site: left_out_counts[site] for site in [*overview.site_sizes, *left_out_counts]}
@@ -89,6 +93,10 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauges("replica_healthy", "1 if the replica answers and has no problem.", "server", health)
     free_bytes = {name: replica.free_bytes for name, replica in overview.replicas.items()}
     yield _create_gauges("replica_free_bytes", "Free space on the replica's disk.", "server", free_bytes)
+    missing = {name: replica.missing_round_count for name, replica in overview.replicas.items()}
+    yield _create_gauges("replica_missing_rounds", "Earlier rounds that it has yet to copy.", "server", missing)
+    full = {name: 1 if name in overview.full_disks else 0 for name in overview.servers}
+    yield _create_gauges("disk_full", "1 if the server waits for space on its disk.", "server", full)
     up_values = {name: 1 if is_up else 0 for name, is_up in overview.servers.items()}
     yield _create_gauges("server_up", "1 if the server answers the exporter and the leader.", "server", up_values)
     yield _create_gauge("planned_rounds", "The schedule, less rounds skipped for finish_by.", overview.planned_rounds)
@@ -97,8 +105,23 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
         yield _create_gauge("quorum", "Contributions that a commit needs.", leader.quorum)
         yield _create_gauge("contributions", "Complete contributions to the open round.", leader.contribution_count)
         yield _create_gauge("revoked_workers", "Workers that the operator has revoked.", len(leader.revoked))
+        yield _create_gauge("stalled_workers", "Workers that have stopped taking steps.", len(leader.stalled_workers))
         connected = dict.fromkeys(overview.site_sizes, 0) | leader.connected_workers
         yield _create_gauges("connected_workers", "Workers connected to the leader.", "site", connected)
+
+
+def _describe_evaluations(overview: Overview) -> Iterator[Metric]:
+    if gate := overview.gate:
+        states = {state: 1 if state == gate.state else 0 for state in get_args(GateState)}
+        yield _create_gauges("gate_state", "1 for the promotion gate's state.", "state", states)
+        yield _create_gauge("best_round", "The best evaluated round.", gate.best_round)
+    values = {evaluation.metric: evaluation.value for evaluation in overview.evaluations}
+    yield _create_gauges("evaluation", "The metric of the newest evaluated model.", "metric", values)
+    family = GaugeMetricFamily("pullpush_site_evaluation", "The same on a site's data.", labels=["metric", "site"])
+    for evaluation in overview.evaluations:
+        for site, value in evaluation.site_values.items():
+            family.add_metric([evaluation.metric, site], math.nan if value is None else value)
+    yield family
 
 
 def _describe_statistics(recent: RunStatistics, client: Client) -> Iterator[Metric]:

@@ -2,8 +2,10 @@
 
 from datetime import UTC, datetime, timedelta
 
+from pullpush.inspection.evaluation import ACCURACY
 from pullpush.inspection.overview import Overview
 from pullpush.inspection.run_statistics import describe_left_out_workers
+from pullpush.inspection.worker_names import describe_absent_workers, describe_stalled_workers
 
 
 def format_overview(overview: Overview) -> str:
@@ -19,8 +21,12 @@ def format_overview(overview: Overview) -> str:
             if skipped_count:
                 text += f"; {skipped_count} skipped for finish_by"
         rows += [("Round", text), ("Model hash", str(overview.model_hash))]
-    if overview.accuracy is not None:
-        rows.append(("Accuracy", f"{overview.accuracy:.2%}"))
+    for evaluation in overview.evaluations:
+        text = f"{evaluation.format_value()} in round {evaluation.round}"
+        text += "".join(f"; site {site} {evaluation.format_value(site)}" for site in evaluation.site_values)
+        rows.append(("Accuracy", text) if evaluation.metric == ACCURACY else ("Metric", f"{evaluation.metric} {text}"))
+    if overview.gate:
+        rows.append(("Gate", f"{overview.gate.state}: {overview.gate.reason}"))
     if overview.remaining_seconds is not None:
         remaining = timedelta(seconds=round(overview.remaining_seconds))
         rows.append(("Finish", f"about {_format_time(datetime.now(UTC) + remaining)}, in {remaining}"))
@@ -30,15 +36,21 @@ def format_overview(overview: Overview) -> str:
     if leader:
         sites = [f"{site} {leader.connected_workers.get(site, 0)}/{size}" for site, size in overview.site_sizes.items()]
         rows.append(("Workers", f"connected: {', '.join(sites)}; quorum {leader.quorum}"))
+        if is_open:
+            rows += [("Stalled", text) for text in describe_stalled_workers(leader, overview.worker_hosts)]
+            rows.append(("Absent", describe_absent_workers(leader, overview.worker_hosts)))
         rows.append(("Leader", leader.leader))
         rows.append(("Revoked", ", ".join(map(str, leader.revoked))))
     if leader or is_open:
         rows.append(("Unreachable", ", ".join(name for name, is_up in overview.servers.items() if not is_up)))
+    rows.append(("Full disk", ", ".join(overview.full_disks)))
     for name, replica in overview.replicas.items():
         if replica.free_bytes is not None:
             details = ["empty" if replica.round is None else f"round {replica.round}"]
             details += [f"{replica.free_bytes / 1e9:,.1f} GB free", *filter(None, [replica.problem])]
             rows.append(("Replica", f"{name}: {', '.join(details)}"))
+        elif name not in overview.servers:
+            rows.append(("Replica", f"{name}: {replica.problem}"))
     if leader and leader.membership_problem:
         rows.append(("Warning", leader.membership_problem))
     rows += [("Warning", text) for text in describe_left_out_workers(overview.left_out_workers)]

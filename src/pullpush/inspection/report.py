@@ -4,12 +4,12 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
-import jinja2
-
 from pullpush.client import Client
 from pullpush.errors import ConfigError
+from pullpush.extras import require_extra
 from pullpush.files import write_durably
-from pullpush.inspection.charts import draw_charts
+from pullpush.inspection.evaluation import list_newest_evaluations
+from pullpush.inspection.promotion import judge_run
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.summary import summarize_statistics
@@ -23,23 +23,29 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
     if not overwrite and path.exists() and not _is_replaceable(path, client.get_manifest().run_id):
         raise ConfigError(f"{path} exists and is not a report of this run, so it is not replaced; move it")
     statistics = RunStatistics.read_all_rounds(client, files.load_worker_sites())
-    write_durably(path, [render_report(statistics, files).encode()])
+    write_durably(path, [render_report(statistics, files.add_stored_evaluations(client)).encode()])
     return summarize_statistics(statistics)
 
 
 def render_report(statistics: RunStatistics, files: RunFiles) -> str:
     """Returns the page."""
+    require_extra("report", "the report")
+    import jinja2
+
+    from pullpush.inspection.charts import draw_charts
+
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
     environment.filters |= {"percent": "{:.1%}".format, "duration": _format_duration}
-    evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in statistics.records})
+    evaluations = files.read_record_evaluations(statistics.records)
     return environment.get_template("report.html.jinja").render(
         statistics=statistics,
         manifest=statistics.records[0].manifest,
         summary=summarize_statistics(statistics),
         last_commit_time=datetime.fromtimestamp(statistics.records[-1].committed_at, UTC),
-        evaluation=evaluations[-1] if evaluations else None,
+        evaluations=list_newest_evaluations(evaluations),
+        gate=judge_run(files, statistics.records, evaluations),
         charts=draw_charts(statistics, evaluations),
     )
 

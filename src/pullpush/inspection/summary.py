@@ -8,8 +8,10 @@ from typing import Any
 import msgspec
 
 from pullpush.client import Client
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
+from pullpush.inspection.evaluation import ACCURACY, Evaluation
+from pullpush.inspection.promotion import export_best_round, judge_run
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.shortfalls import find_shortfalls
@@ -19,7 +21,8 @@ from pullpush.storage.export import check_export_path
 MODEL_FILE_NAME = "model.safetensors"
 ROUNDS_FILE_NAME = "rounds.jsonl"
 SUMMARY_FILE_NAME = "summary.json"
-OUTPUT_FILE_NAMES = (MODEL_FILE_NAME, ROUNDS_FILE_NAME, SUMMARY_FILE_NAME)
+BEST_MODEL_FILE_NAME = "best.safetensors"
+OUTPUT_FILE_NAMES = (MODEL_FILE_NAME, BEST_MODEL_FILE_NAME, ROUNDS_FILE_NAME, SUMMARY_FILE_NAME)
 
 
 class _OutputCommit(msgspec.Struct):
@@ -77,6 +80,18 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
     }
 
 
+def _summarize_evaluations(evaluations: Iterable[Evaluation]) -> dict[str, Any]:
+    fields: dict[str, Any] = {}
+    for evaluation in evaluations:
+        fields.setdefault("metrics", {})[evaluation.metric] = {
+            "value": evaluation.value,
+            "sites": evaluation.site_values,
+        }
+        if evaluation.metric == ACCURACY:
+            fields |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
+    return fields
+
+
 def write_rounds_file(output_directory: Path, records: Iterable[Record]) -> None:
     """Writes rounds.jsonl."""
     lines = [msgspec.json.encode(describe_record(record)) + b"\n" for record in records]
@@ -85,7 +100,8 @@ def write_rounds_file(output_directory: Path, records: Iterable[Record]) -> None
 
 def check_output_files(output_directory: Path, records: Sequence[Record]) -> None:
     """Raises ConfigError if an output file exists and was not written for the run with `records`, from round 0."""
-    check_export_path(output_directory / MODEL_FILE_NAME, records[-1].round, records.__getitem__)
+    for name in (MODEL_FILE_NAME, BEST_MODEL_FILE_NAME):
+        check_export_path(output_directory / name, records[-1].round, records.__getitem__)
     model_hashes = {record.commit.model_hash for record in records}
     for path in (output_directory / ROUNDS_FILE_NAME, output_directory / SUMMARY_FILE_NAME):
         content = path.read_bytes() if path.exists() else b""
@@ -100,16 +116,25 @@ def check_output_files(output_directory: Path, records: Sequence[Record]) -> Non
 def write_run_outputs(client: Client, output_directory: Path, extra_fields: Mapping[str, Any]) -> dict[str, Any]:
     """Writes model.safetensors, rounds.jsonl and summary.json for the newest commit, and returns the summary.
 
+    If the gate finds a regression, it also writes the best round to best.safetensors.
     The client's cluster file gives the sites, and its evaluations the accuracy. `extra_fields` joins the summary.
     """
-    files = RunFiles.locate(client.config.path if client.config else output_directory)
+    files = RunFiles.locate(client.config.path if client.config else output_directory).add_stored_evaluations(client)
     statistics = RunStatistics.read_all_rounds(client, files.load_worker_sites())
     check_output_files(output_directory, statistics.records)
     head = client.export(output_directory / MODEL_FILE_NAME, statistics.records[-1].round)
     write_rounds_file(output_directory, statistics.rounds)
     summary = summarize_statistics(statistics)
-    for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
-        summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
+    evaluations = files.read_record_evaluations(statistics.records)
+    summary |= _summarize_evaluations([evaluation for evaluation in evaluations if evaluation.round == head.round])
+    verdict = judge_run(files, statistics.records, evaluations)
+    summary["gate"] = msgspec.to_builtins(verdict)
+    if verdict.state == "regressed" and verdict.best_round is not None and verdict.best_round != head.round:
+        try:
+            export_best_round(client, verdict.best_round, output_directory / BEST_MODEL_FILE_NAME, overwrite=True)
+            summary["best_model"] = BEST_MODEL_FILE_NAME
+        except PullPushError as error:  # It must not hide the verdict.
+            summary["warnings"].append(f"the best round, {verdict.best_round}, could not be exported: {error}")
     summary |= extra_fields
     write_durably(output_directory / SUMMARY_FILE_NAME, [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])
     return summary

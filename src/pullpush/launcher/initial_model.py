@@ -5,14 +5,14 @@ import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-import numpy as np
-
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from pullpush.launcher.checkpoint import Checkpoint, load_checkpoint
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.supervisor import describe_exit
 from pullpush.launcher.topology import get_worker_environment
-from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays, is_floating, remove_compile_prefixes
+from pullpush.launcher.warm_start import fit_checkpoint
+from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
@@ -22,20 +22,29 @@ def write_initial_model(
     config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
 ) -> None:
     """Writes `run.initial_model`. The command gives the tensors and their kinds; `warm_start` replaces the values."""
-    values: dict[str, Array] = {}
-    specs = None
-    if warm_start:
-        values, specs = load_model(warm_start)
+    checkpoint = load_checkpoint(warm_start) if warm_start else None
+    tensors = None
+    specs = checkpoint.specs if checkpoint else None
     if command:
         tensors, specs = _capture_model(config, command, environment or {})
-        if not warm_start:
-            values = tensors
     if specs is None:
         raise ConfigError(
             f"{warm_start} was not written by pullpush, so it does not say which tensors are parameters; "
             "also give the training command after `--`"
         )
-    save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
+    save_initial_model(config, tensors, specs, checkpoint)
+
+
+def save_initial_model(
+    config: Config, tensors: Mapping[str, Array] | None, specs: Sequence[TensorSpec], checkpoint: Checkpoint | None
+) -> None:
+    """Writes the script's `tensors`, with the values of `checkpoint` where it has them, and says which those are."""
+    if checkpoint:
+        warm_start = fit_checkpoint(checkpoint, specs, tensors)
+        print(warm_start.report, file=sys.stderr)
+        tensors = warm_start.tensors
+    assert tensors is not None
+    save_model(config.initial_model_path, tensors, specs)
 
 
 def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None) -> None:
@@ -48,7 +57,7 @@ def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Pa
         return
     tensors, specs = load_model(path)
     if warm_start:
-        values = conform_tensors(load_model(warm_start)[0], specs or describe_arrays(tensors), str(warm_start))
+        values = fit_checkpoint(load_checkpoint(warm_start), specs or describe_arrays(tensors), tensors).tensors
         if compute_model_hash(values) != compute_model_hash(tensors):
             raise ConfigError(f"{path} exists and differs from {warm_start}; start a new run in another directory")
     if command:
@@ -63,31 +72,6 @@ def check_initial_model(config: Config, first_record: Record) -> None:
             f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
             "stop them, and copy the bundles to new directories"
         )
-
-
-def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], source: str) -> dict[str, Array]:
-    """Returns `values` in the dtypes of `specs`, with tied entries filled in. Raises ConfigError on any mismatch."""
-    spec_names = {remove_compile_prefixes(spec.name): spec.name for spec in specs}
-    values = {spec_names.get(remove_compile_prefixes(name), name): array for name, array in values.items()}
-    if extra_names := sorted(values.keys() - {spec.name for spec in specs}):
-        raise ConfigError(f"{source} has the tensor {extra_names[0]!r}, which the model does not have")
-    owners: dict[str, Array] = {}
-    for spec in specs:
-        if spec.name not in values:
-            continue
-        array = values[spec.name]
-        with np.errstate(over="ignore", invalid="ignore"):
-            converted = array.astype(DTYPES[spec.dtype], copy=False)
-        if array.shape != spec.shape or is_floating(array) != is_floating(converted):
-            raise ConfigError(f"{source} has {array.dtype.name} {list(array.shape)} where the model has {spec}")
-        if not (np.isfinite(converted).all() if is_floating(array) else np.array_equal(array, converted)):
-            raise ConfigError(f"{source} has values outside the range of {spec}")
-        owner = owners.setdefault(spec.tied_to or spec.name, converted)
-        if owner is not converted and not np.array_equal(owner, converted):
-            raise ConfigError(f"{source} has different values for the two entries of {spec}")
-    if missing := next((spec for spec in specs if (spec.tied_to or spec.name) not in owners), None):
-        raise ConfigError(f"{source} has no values for the model's {missing}")
-    return {spec.name: owners[spec.tied_to or spec.name] for spec in specs}
 
 
 def _capture_model(

@@ -9,6 +9,8 @@ import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
+import psutil
+
 from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE
 from pullpush.errors import ConfigError, WorkerConfigError
 
@@ -29,7 +31,8 @@ def _get_guard_pipe() -> int:
 class ManagedProcess:
     """A command in a process group of its own. Signals reach all of its descendants.
 
-    Output is appended to `log_path`, or goes to this process's streams if that is None.
+    Output is appended to `log_path`, or goes to this process's streams if that is None. A variable whose value in
+    `environment` is None is not inherited.
     """
 
     def __init__(
@@ -37,7 +40,7 @@ class ManagedProcess:
         name: str,
         command: Sequence[str],
         log_path: Path | None,
-        environment: Mapping[str, str] | None = None,
+        environment: Mapping[str, str | None] | None = None,
         *,
         niceness: int = 0,
     ) -> None:
@@ -50,6 +53,7 @@ class ManagedProcess:
         self._guard: subprocess.Popen[bytes] | None = None
         self._log_offset = 0
         self._config_error_path: Path | None = None
+        self._report_paths: list[Path] = []
 
     @property
     def pid(self) -> int:
@@ -69,8 +73,8 @@ class ManagedProcess:
     def start(self) -> None:
         """Starts the command, after killing whatever an earlier start left."""
         self.kill()
-        if self._config_error_path:
-            self._config_error_path.unlink(missing_ok=True)
+        for path in self._report_paths:
+            path.unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
             if self.log_path:
@@ -87,7 +91,9 @@ class ManagedProcess:
                     stdin=null,
                     stdout=log,
                     stderr=log,
-                    env={**os.environ, **self.environment},
+                    env={
+                        name: value for name, value in {**os.environ, **self.environment}.items() if value is not None
+                    },
                     process_group=self._guard.pid,
                 )
             except OSError as error:
@@ -110,13 +116,22 @@ class ManagedProcess:
 
     def kill(self) -> None:
         """Sends SIGKILL to the command and its descendants, and waits for the command."""
+        descendants = self._list_descendants()  # torchrun gives each rank a process group of its own.
         self.send_signal(signal.SIGKILL)
+        for descendant in descendants:
+            with contextlib.suppress(psutil.Error):
+                descendant.kill()
         # Without a timeout, `wait` hangs on Popen's lock if an interrupt landed inside an earlier `poll`.
         self.wait(_KILL_TIMEOUT_SECONDS)
         guard = self._guard
         self._guard = None
         if guard:
             guard.wait()
+
+    def _list_descendants(self) -> list[psutil.Process]:
+        with contextlib.suppress(psutil.Error):
+            return list(psutil.Process(self.pid).children(recursive=True)) if self.is_running else []
+        return []
 
     def read_log_tail(self, line_count: int = 15) -> str:
         """Returns the last lines that the latest start wrote to the log, for error messages."""
@@ -127,11 +142,17 @@ class ManagedProcess:
             lines = file.read().decode(errors="replace").splitlines()[-line_count:]
         return "\n".join([f"The end of {self.log_path}:", *(f"  {line}" for line in lines)]) if lines else ""
 
+    def add_report_file(self, variable: str, directory: Path, suffix: str) -> Path:
+        """Returns the path of a file that the command finds in `variable`. Every later start first removes it."""
+        directory.mkdir(parents=True, exist_ok=True)
+        path = directory / f"{self.name}.{suffix}"
+        self.environment[variable] = str(path)
+        self._report_paths.append(path)
+        return path
+
     def collect_config_errors(self, directory: Path) -> None:
         """Makes every later start record its ConfigError in `directory`, for `read_config_error`."""
-        directory.mkdir(parents=True, exist_ok=True)
-        self._config_error_path = directory / f"{self.name}.error"
-        self.environment[CONFIG_ERROR_FILE_VARIABLE] = str(self._config_error_path)
+        self._config_error_path = self.add_report_file(CONFIG_ERROR_FILE_VARIABLE, directory, "error")
 
     def read_config_error(self) -> str | None:
         """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""

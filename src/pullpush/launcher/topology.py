@@ -17,6 +17,11 @@ from pullpush.transport.credentials import OPERATOR, Identity
 REPLICA_COUNT = 3
 MIN_WORKER_NICENESS = 10
 _MAX_NICENESS = 19
+_DISTRIBUTED_VARIABLES = (
+    *("WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE", "TORCHELASTIC_RUN_ID"),
+    *("SLURM_NTASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE"),
+)
+"""Frameworks start DDP if they find one of these, so a worker does not inherit them from a job scheduler."""
 _CPU_SHARE_RATIO_PER_NICENESS = 1.25
 
 
@@ -89,20 +94,18 @@ def get_worker_name(index: int) -> str:
     return f"worker-{index}"
 
 
-def get_worker_environment(config: Config, index: int, local_indices: Sequence[int]) -> dict[str, str]:
+def get_worker_environment(config: Config, index: int, local_indices: Sequence[int]) -> dict[str, str | None]:
     """Returns the variables that give a worker its identity. `local_indices` are the workers of its host."""
     values = {
         "PULLPUSH_CLUSTER_FILE": config.path,
         "PULLPUSH_WORKER_INDEX": index,
         "PULLPUSH_WORKER_COUNT": config.worker_count,
         "RANK": index,
-        "WORLD_SIZE": config.worker_count,
-        "LOCAL_RANK": local_indices.index(index),
-        "LOCAL_WORLD_SIZE": len(local_indices),
+        "PULLPUSH_LOCAL_WORKER_INDEX": local_indices.index(index),
         "OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", max(1, _get_core_count() // len(local_indices))),
         "PYTHONUNBUFFERED": 1,
     }
-    return {name: str(value) for name, value in values.items()}
+    return dict.fromkeys(_DISTRIBUTED_VARIABLES) | {name: str(value) for name, value in values.items()}
 
 
 def create_worker_processes(

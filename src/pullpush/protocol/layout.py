@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Indices
+from pullpush.algorithm.tiles import Tile, list_tiles
 from pullpush.errors import ConfigError
 
 MAX_PARAMETER_COUNT = 2**32
@@ -39,6 +40,12 @@ class TensorSpec(Struct, frozen=True, omit_defaults=True):
     shape: tuple[int, ...]
     kind: Kind = "parameter"
     tied_to: str | None = None
+    allows_infinity: bool = False
+    """For a buffer that starts with it, such as a mask or a running minimum. Elsewhere it is a sign of divergence."""
+
+    def is_valid(self, values: Array) -> bool:
+        """Returns whether `values` has no NaN, and no infinity unless that is allowed."""
+        return not np.isnan(values).any() if self.allows_infinity else bool(np.isfinite(values).all())
 
     @property
     def size(self) -> int:
@@ -134,24 +141,32 @@ class Layout:
         return [(DTYPES[name], slice(*span)) for name, span in zip(sorted(starts), bounds, strict=True)]
 
     def find_non_finite_buffer(self, buffers: Bytes) -> str | None:
-        """Returns the name of the first buffer that holds NaN or infinity."""
+        """Returns the name of the first buffer that holds NaN, or infinity that it does not allow."""
         if all(np.isfinite(buffers[span].view(dtype)).all() for dtype, span in self.buffer_runs):
             return None
         specs = self.get_specs("buffer")
-        return next((spec.name for spec in specs if not np.isfinite(self.get_view(spec, buffers)).all()), None)
+        return next((spec.name for spec in specs if not spec.is_valid(self.get_view(spec, buffers))), None)
 
-    def split_blocks(self, slice_count: int) -> list[slice]:
-        """Returns the block range of each slice."""
-        bounds = [len(self.block_tensors) * index // slice_count for index in range(slice_count + 1)]
+    def split_blocks(self, slice_count: int, channel_block_count: int = 0) -> list[slice]:
+        """Returns the block range of each slice. The last one has `channel_block_count` fewer than the others."""
+        block_count = len(self.block_tensors)
+        bounds = [(block_count + channel_block_count) * index // slice_count for index in range(slice_count)]
+        bounds.append(block_count)
         return [slice(bounds[index], bounds[index + 1]) for index in range(slice_count)]
+
+    def list_tiles(self, blocks: slice) -> list[Tile]:
+        """Returns the parameters in `blocks` as matrices."""
+        return list_tiles([spec.shape for spec in self.get_specs("parameter")], blocks)
 
     def check_specs(self, specs: Iterable[TensorSpec]) -> None:
         """Raises ConfigError, naming the first difference, unless `specs` describes this layout's tensors."""
-        actual = {spec.name: spec for spec in specs}
+        # A model from a checkpoint may no longer hold the infinity that it started with.
+        actual = {spec.name: replace(spec, allows_infinity=False) for spec in specs}
         expected = {}
         for spec in self.specs:
             name = resolve_name(spec.name, actual)
-            expected[name] = replace(spec, name=name, tied_to=spec.tied_to and resolve_name(spec.tied_to, actual))
+            tied_to = spec.tied_to and resolve_name(spec.tied_to, actual)
+            expected[name] = replace(spec, name=name, tied_to=tied_to, allows_infinity=False)
         for name in expected | actual:
             if expected.get(name) != actual.get(name):
                 found = actual.get(name, f"no tensor {name!r}")

@@ -1,5 +1,6 @@
 """Messages between processes, encoded as MessagePack."""
 
+from datetime import datetime
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -7,9 +8,19 @@ from msgspec import Meta, Struct
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
+from pullpush.protocol.records import (
+    NO_RESUMPTION,
+    NO_RETENTION,
+    AttemptId,
+    Commit,
+    Manifest,
+    Record,
+    Resumption,
+    Retention,
+)
 
 PROTOCOL_VERSION = 3
+HEARTBEAT_SECONDS = 2.0
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
@@ -39,7 +50,7 @@ class Announcement(Struct, frozen=True, kw_only=True):
 
     epoch: int
     generation: int = 0
-    """Grows when the operator resumes the run, which is the only time that `head` may go back."""
+    """Changes when the operator resumes the run, which is the only time that `head` may go back."""
     head: Commit
     sealed_nonce: str | None = None
     """The nonce of the receiving worker's newest contribution that is in a commit."""
@@ -50,6 +61,17 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """Set once the round is sealed, so that workers can prefetch the aggregate."""
     revoked: frozenset[int] = frozenset()
     failure: str | None = None
+    schedule_digest: str = ""
+    """The most frequent one among the contributions to `head`; empty if unknown."""
+    finish_by: float | None = None
+    """The `run.finish_by` in force, in Unix time."""
+
+
+class StoredEvaluations(Struct, frozen=True):
+    """A replica's copy of evaluations.jsonl, for a reader on another host than the evaluator."""
+
+    lines: list[bytes]
+    is_evaluator_running: bool
 
 
 class JoinReply(Struct, frozen=True):
@@ -72,15 +94,17 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     train_seconds: Seconds
     projected_seconds: Seconds
     """How long this worker would need, from announcement to delivery, for all steps of the round."""
+    schedule_digest: Annotated[str, Meta(max_length=16)] = ""
+    """Equal on all workers that have the same learning-rate schedule; empty if unknown."""
 
 
 class WorkerReport(Struct, frozen=True):
     """Worker to leader, for timings and divergence. It is not verified, so it never affects a model."""
 
-    kind: Literal["verified", "diverged"]
+    kind: Literal["verified", "diverged", "heartbeat"]
     round: int
     waited_seconds: Seconds | None = None
-    """From the worker's last step in `round` until now."""
+    """From the worker's last step in `round` until now. A heartbeat has it only during a stall, and has no round."""
     discarded_seconds: Seconds = 0.0
 
 
@@ -104,23 +128,6 @@ class Refusal(Struct, frozen=True, array_like=True):
     reason: str
 
 
-class AggregatorReport(Struct, frozen=True):
-    """Aggregator to leader. An empty one is a heartbeat."""
-
-    incarnation: str
-    receipts: list[Receipt] = []
-    refusals: list[Refusal] = []
-
-
-class AggregatorOrder(Struct, frozen=True):
-    """Leader to aggregator. The first one on a connection has the manifest. The membership is sent when it changes."""
-
-    announcement: Announcement
-    manifest: Manifest | None = None
-    membership: Membership | None = None
-    discarded_tokens: list[int] = []
-
-
 class ReducePlan(Struct, frozen=True, kw_only=True):
     """Leader to aggregator: its part in one slice of one attempt."""
 
@@ -138,6 +145,46 @@ class ReducePlan(Struct, frozen=True, kw_only=True):
     """float32 [token, tensor of the slice]; empty for a channel."""
 
 
+class ReduceResult(Struct, frozen=True):
+    """Aggregator to leader: it has the aggregate of one `ReducePlan`, unless `error` is set."""
+
+    attempt: str
+    slice_index: int
+    arrival_seconds: dict[str, float] = {}
+    """From the owner of a slice of the parameters: how long each source's site sum took to arrive."""
+    error: str | None = None
+
+
+class AggregatorReport(Struct, frozen=True):
+    """Aggregator to leader. An empty one is a heartbeat."""
+
+    incarnation: str
+    receipts: list[Receipt] = []
+    refusals: list[Refusal] = []
+    results: list[ReduceResult] = []
+
+
+class AggregatorOrder(Struct, frozen=True):
+    """Leader to aggregator. The first one on a connection has the manifest. The membership is sent when it changes."""
+
+    announcement: Announcement
+    manifest: Manifest | None = None
+    membership: Membership | None = None
+    discarded_tokens: list[int] = []
+    plans: list[ReducePlan] = []
+
+
+class WhiteningMessage(Struct, frozen=True):
+    """Aggregator to the one that fits a slice's whitening, and the reply."""
+
+    slice_index: int
+    first_round: int
+    """The round from which the sender's newest whitening applies, or 0 if it has none."""
+    whitening: bytes
+    """Empty unless it is newer than the receiver's."""
+    samples: list[bytes]
+
+
 class PrepareRequest(Struct, frozen=True, kw_only=True):
     """Leader to replica: fetch an attempt's aggregate, derive the model and fsync what reproduces it."""
 
@@ -145,7 +192,8 @@ class PrepareRequest(Struct, frozen=True, kw_only=True):
     attempt: str
     aggregators: list[str]
     outer_coefficients: OuterCoefficients
-    rule_state: bytes
+    rule_state: bytes | None
+    """None for a large fleet, whose state is stored after some of the commits."""
 
 
 class PrepareReply(Struct, frozen=True):
@@ -153,6 +201,13 @@ class PrepareReply(Struct, frozen=True):
 
     model_hash: str
     aggregate_hashes: tuple[str, ...] = ()
+
+
+class LinkMeasurement(Struct, frozen=True):
+    """From one server to another, over TLS."""
+
+    bytes_per_second: float
+    round_trip_seconds: float
 
 
 class ReplicaStatus(Struct, frozen=True):
@@ -169,7 +224,13 @@ class ReplicaStatus(Struct, frozen=True):
     is_resumed: bool = False
     """Whether `pullpush resume` named its head since it started."""
     resumption: Resumption = NO_RESUMPTION
+    logged_generation: int = 0
+    """That of the newest head that it has read from the commit log."""
     revoked: frozenset[int] = frozenset()
+    missing_round_count: int = 0
+    """The rounds before `head` that it has yet to copy from its peers."""
+    retention: Retention = NO_RETENTION
+    is_disk_full: bool = False
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""
     proposed_membership: Membership | None = None
@@ -197,9 +258,15 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     contribution_count: int
     connected_workers: dict[str, int]
     """By site."""
+    absent_workers: list[int] = []
+    """Not connected or silent, and not revoked."""
+    stalled_workers: dict[int, float] = {}
+    """The seconds since the last step of each worker that reports an unusually long time without one."""
     unreachable_servers: list[str]
     revoked: list[int]
     remaining_seconds: float | None
     """Estimated time to the final commit."""
     membership_problem: str | None = None
-    """Why the workers, the quorum or the replicas of the cluster file are not in force."""
+    """Why the `Membership` of a cluster file is not in force."""
+    finish_by: datetime | None = None
+    """The one in force, which an outdated cluster file may lack."""

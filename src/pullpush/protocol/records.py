@@ -13,7 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -27,9 +27,11 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     download_bits: int
     snapshot_interval: int
     settings: dict[str, Any]
-    # Release 0.1.0 stored neither of these fields, so their defaults must never change.
+    # Release 0.1.0 stored none of these fields, so their defaults must never change.
     outer_optimizer: str = "nesterov"
     channels: tuple[str, ...] = ("buffers",)
+    channel_block_count: int = 0
+    """The last slice of the parameters is this many blocks smaller, since its aggregators also have the channels."""
 
     def __post_init__(self) -> None:
         # msgspec omits a value only if it is the default object itself, and not if it is merely equal.
@@ -56,7 +58,11 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
 def _resolve_algorithm(config: Config) -> ResolvedSettings:
     run = config.run
     return resolve_settings(
-        config.algorithm, worker_count=config.worker_count, round_count=run.rounds, local_steps=run.local_steps
+        config.algorithm,
+        worker_count=config.worker_count,
+        round_count=run.rounds,
+        local_steps=run.local_steps,
+        shard_sizes=config.shard_sizes,
     )
 
 
@@ -171,19 +177,49 @@ class Resumption(Struct, frozen=True):
     """The operator's decision to go on from `last_round`, which is -1 to start anew. It is final."""
 
     generation: int
-    """Larger than that of any earlier decision. It starts from the operator's clock, which no old disk repeats."""
+    """Larger than each of `earlier_generations` by a random amount, so that no two decisions share one."""
     last_round: int
     head_generation: int = 0
     """That of the record of `last_round`."""
+    earlier_generations: frozenset[int] = frozenset()
+    """Those that were known when this was decided. The order relative to any other is unknown."""
+
+    def includes(self, generation: int) -> bool:
+        """Returns whether `generation` is this decision's or precedes it."""
+        return generation in (0, self.generation) or generation in self.earlier_generations
+
+    def is_unrelated(self, record: Record | None) -> bool:
+        """Returns whether `record` follows another decision, which may be earlier or later than this one."""
+        return self.generation > 0 and record is not None and not self.includes(record.generation)
 
     def gives_up(self, record: Record | None) -> bool:
         """Returns whether `record` is from before this decision, and is neither its head nor an ancestor of that."""
-        if record is None or record.generation >= self.generation:
+        if record is None or record.generation == self.generation or not self.includes(record.generation):
             return False
         return record.round > self.last_round or record.generation > self.head_generation
 
 
 NO_RESUMPTION = Resumption(0, -1)
+
+
+class Retention(Struct, frozen=True):
+    """The operator's decision to keep older rounds only in an archive. Round 0 and all records stay."""
+
+    first: AttemptId
+    """The oldest round after round 0 whose aggregate and snapshot the replicas keep. It has a snapshot."""
+    archive: str
+    """Where the rounds up to `first` were verified."""
+
+    def is_deleted(self, round_number: int) -> bool:
+        """Returns whether the replicas no longer keep a round's aggregate and snapshot."""
+        return 0 < round_number < self.first.round
+
+    def describe_deletion(self) -> str:
+        """Returns which rounds are where."""
+        return f"the replicas have deleted rounds 1 to {self.first.round - 1}, which are in the archive {self.archive}"
+
+
+NO_RETENTION = Retention(AttemptId(0, ""), "")
 
 
 class RoundTimings(Struct, frozen=True, kw_only=True):

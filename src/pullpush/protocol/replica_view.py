@@ -8,7 +8,8 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import NO_RESUMPTION, Record
+from pullpush.protocol.records import NO_RESUMPTION, NO_RETENTION, Record, Retention
+from pullpush.protocol.resumptions import choose_resumption, is_unrelated
 
 _Value = TypeVar("_Value")
 
@@ -49,8 +50,17 @@ class ReplicaSets:
 
 
 def find_newest_record(records: Iterable[Record | None]) -> Record | None:
-    """Returns the record that supersedes the others. Of two in one round, the earlier is normally the orphan."""
-    return max(filter(None, records), key=lambda record: (record.position, record.committed_at), default=None)
+    """Returns the record that supersedes the others, or the first of several in that position."""
+    return max(filter(None, records), key=lambda record: record.position, default=None)
+
+
+def _describe_head(status: ReplicaStatus) -> str:
+    return f"round {status.head.round} (model {status.head.commit.model_hash[:12]})" if status.head else "no round"
+
+
+def find_newest_retention(retentions: Iterable[Retention]) -> Retention:
+    """Returns the retention that deletes the most."""
+    return max(retentions, key=lambda retention: retention.first.round, default=NO_RETENTION)
 
 
 class ReplicaView:
@@ -59,22 +69,39 @@ class ReplicaView:
     def __init__(self, config: Config, statuses: Mapping[str, ReplicaStatus], known_head: Record | None = None) -> None:
         self._config = config
         self.statuses = dict(statuses)
-        self.resumption = max(
-            (status.resumption for status in statuses.values()),
-            key=lambda resumption: resumption.generation,
-            default=NO_RESUMPTION,
-        )
-        self.valid = {
-            name: status
-            for name, status in statuses.items()
-            if not status.is_diverged and not self.resumption.gives_up(status.head)
-        }
+        resumption = choose_resumption(statuses, self._is_majority)
+        self.is_disputed = resumption is None
+        """Whether the replicas follow resumptions that cannot be ordered. None of them is valid then."""
+        self.resumption = resumption or NO_RESUMPTION
+        self.valid = {name: status for name, status in statuses.items() if self._is_valid(status)}
         """Without the replicas that hold rounds which the run does not continue from."""
-        self.newest_head = find_newest_record(status.head for status in self.valid.values())
-        if self.resumption.gives_up(known_head):
+        if self.resumption.gives_up(known_head) or self.resumption.is_unrelated(known_head):
             known_head = None
-        self.replica_sets = ReplicaSets.from_record(find_newest_record([known_head, self.newest_head]), config)
+        heads = [status.head for status in self.valid.values() if status.head]
+        self.replica_sets = ReplicaSets.from_record(find_newest_record([known_head, *heads]), config)
         self.ready = {name: status for name, status in self.valid.items() if self._is_ready(status)}
+        newest_heads = self._list_newest_heads(heads, known_head)
+        self.newest_head = newest_heads[0] if newest_heads else None
+        self.has_rival_heads = any(head != self.newest_head for head in newest_heads)
+        """Whether another record has the position of `newest_head`, and either of them may be the committed one."""
+
+    def _is_majority(self, statuses: Mapping[str, ReplicaStatus]) -> bool:
+        head = find_newest_record(status.head for status in statuses.values())
+        return ReplicaSets.from_record(head, self._config).has_majority(statuses)
+
+    def _is_valid(self, status: ReplicaStatus) -> bool:
+        if self.is_disputed or status.is_diverged:
+            return False
+        return not self.resumption.gives_up(status.head) and not is_unrelated(self.resumption, status)
+
+    def _list_newest_heads(self, heads: list[Record], known_head: Record | None) -> list[Record]:
+        """Returns the heads in the newest position: only that of a majority, or else `known_head`, if one is so."""
+        newest_position = max((head.position for head in heads), default=None)
+        newest_heads = [head for head in heads if head.position == newest_position]
+        for head in newest_heads:
+            if self.replica_sets.has_majority([name for name, status in self.valid.items() if status.head == head]):
+                return [head]
+        return [head for head in newest_heads if head == known_head] or newest_heads
 
     def _is_ready(self, status: ReplicaStatus) -> bool:
         """An empty replica took its proof from its own cluster file, so that has to name the run's replicas."""
@@ -95,8 +122,13 @@ class ReplicaView:
 
     @property
     def is_resumed(self) -> bool:
-        """Whether the operator has declared a ready replica's head to be the run's."""
-        return any(status.is_resumed for status in self.ready.values())
+        """Whether the operator has told a majority of the replicas to go on from their head without the others."""
+        return self.has_majority(lambda status: status.is_resumed)
+
+    @property
+    def retention(self) -> Retention:
+        """The newest retention that some replica has stored."""
+        return find_newest_retention(status.retention for status in self.valid.values())
 
     @property
     def revoked(self) -> frozenset[int]:
@@ -159,8 +191,27 @@ class ReplicaView:
             return f"{unlisted} is not in {self._config.path}: list it until the run commits again, or, {remedy}"
         return remedy
 
+    def describe_dispute(self) -> str:
+        """Returns the operator's choice if `is_disputed` or `has_rival_heads`."""
+        cause = "different uses of `pullpush resume`" if self.is_disputed else "different attempts of one round"
+        heads = ", ".join(f"{name} has {_describe_head(status)}" for name, status in sorted(self.statuses.items()))
+        return (
+            f"the replicas follow {cause}, and nothing shows which is the later: {heads}. Every round is kept. Stop "
+            "the replicas whose rounds you give up, then run `pullpush resume --round N` with the round of the others"
+        )
+
+    def check_logged_head(self, logged: Record | None) -> None:
+        """Raises UnavailableError if the commit log's head follows a resumption that the replicas do not know."""
+        if logged and self.resumption.is_unrelated(logged):
+            raise UnavailableError(
+                f"round {logged.round} in the commit log follows another use of `pullpush resume` than the replicas "
+                f"do; start the replica that holds it, or, {self.describe_remedy()}"
+            )
+
     def describe_unready(self) -> str:
         """Returns why each replica that is not ready is so."""
+        if self.is_disputed:
+            return self.describe_dispute()
         causes = []
         for name in sorted(self.replica_sets.names - self.ready.keys()):
             causes.append(f"{name}: {self.statuses[name].problem if name in self.statuses else 'unreachable'}")

@@ -8,13 +8,15 @@ import msgspec
 from pullpush.protocol.messages import (
     Announcement,
     JoinReply,
+    LinkMeasurement,
     PrepareReply,
     PrepareRequest,
-    ReducePlan,
     ReplicaStatus,
     RunStatus,
+    StoredEvaluations,
+    WhiteningMessage,
 )
-from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
+from pullpush.protocol.records import AttemptId, Record, Resumption, Retention, RoundTimings
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -56,8 +58,8 @@ _OPERATOR = ("operator",)
 _READERS = ("coordinator", "aggregator", "replica", "operator")
 
 # Every server
-PING = MessageRoute[None, float]("ping", _OPERATOR)
-MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
+PING = MessageRoute[None, float]("ping", ("operator", "coordinator"))
+MEASURE = MessageRoute[str, LinkMeasurement]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
 
 # Coordinators
@@ -70,8 +72,8 @@ SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)
-REDUCE = MessageRoute[ReducePlan, dict[str, float]]("reduce", _COORDINATOR)
 EXCHANGE = Route("exchange", _AGGREGATOR)
+WHITENING = MessageRoute[WhiteningMessage, WhiteningMessage]("whitening", _AGGREGATOR)
 CONTRIBUTE = Route("contribute", _WORKER)
 CANDIDATE = Route("candidate", ("worker", "replica"))
 CACHED_AGGREGATE = Route("aggregate", _WORKER)
@@ -85,10 +87,14 @@ ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
 ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, bool]("hold-head", _OPERATOR)
 RESUME = MessageRoute[Resumption, bool]("resume", _OPERATOR)
+RETAIN = MessageRoute[Retention, bool]("retain", _OPERATOR)
+ADD_EVALUATIONS = MessageRoute[list[bytes], bool]("add-evaluations", _OPERATOR)
+EVALUATIONS = MessageRoute[None, StoredEvaluations | None]("evaluations", _OPERATOR)
 REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", _READERS)
 LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", _READERS)
 RECORDS = MessageRoute[tuple[int, int], list[Record]]("records", _READERS)
 TIMINGS = MessageRoute[None, list[RoundTimings]]("timings", _READERS)
 AGGREGATE = Route("aggregate", _READERS)
 SNAPSHOT = Route("snapshot", _READERS)
+ADD_FILTER = Route("add-filter", _COORDINATOR)
 FILTER = Route("filter", ("coordinator", "replica"))

@@ -7,11 +7,10 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import try_each
-from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Commit, Record
 from pullpush.storage.sources import Source
-from pullpush.storage.store import Store
+from pullpush.storage.store import BaseStore
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
@@ -20,21 +19,24 @@ _Result = TypeVar("_Result")
 
 
 class DirectorySource(Source):
-    """Reads from the first of several local directories that has an intact copy."""
+    """Reads from the first of several stores that has an intact copy."""
 
-    def __init__(self, stores: Sequence[Store]) -> None:
+    def __init__(self, stores: Sequence[BaseStore]) -> None:
         self.stores = stores
 
-    async def _read_from_any(self, read: Callable[[Store], _Result]) -> _Result:
-        try:
-            return await try_each(self.stores, lambda store: asyncio.to_thread(read, store))
-        except UnavailableError as error:
-            raise IntegrityError(str(error)) from None
+    async def _read_from_any(self, read: Callable[[BaseStore], _Result]) -> _Result:
+        causes = []
+        for store in self.stores:
+            try:
+                return await asyncio.to_thread(read, store)
+            except IntegrityError as error:
+                causes.append(str(error))
+        raise IntegrityError("; ".join(causes) or "no round is stored on this machine")
 
     async def read_records(self, first: int, last: int) -> list[Record]:
         rounds = range(first, last + 1)
         try:
-            return await self._read_from_any(lambda store: [store.read_record(number) for number in rounds])
+            return await self._read_from_any(lambda store: store.map_rounds(store.read_record, rounds))
         except IntegrityError:
             if first == last:
                 raise
@@ -45,9 +47,7 @@ class DirectorySource(Source):
 
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
         try:  # One hop to a thread, which costs more than reading a small slice.
-            return await self._read_from_any(
-                lambda store: [store.read_aggregate(slicing, commit, index) for index in slicing.indices]
-            )
+            return await self._read_from_any(lambda store: store.read_whole_aggregate(slicing, commit))
         except IntegrityError:
             return await super().read_aggregate(slicing, commit)
 

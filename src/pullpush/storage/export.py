@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import safetensors
 
 from pullpush.errors import ConfigError
+from pullpush.protocol.layout import Array, TensorSpec
 from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_model, save_model
 
@@ -18,12 +19,23 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
 
 _ROUND_KEY = "pullpush.round"
 _HASH_KEY = "pullpush.model_hash"
+_AVERAGE_KEY = "pullpush.average"
 
 
 def write_export(path: Path, state: ModelState, record: Record) -> None:
     """Writes `state`, the model of `record`, as a safetensors file."""
     metadata = {_ROUND_KEY: str(record.round), _HASH_KEY: record.commit.model_hash}
     save_model(path, state.get_tensors(), state.slicing.layout.specs, metadata)
+
+
+def write_average(path: Path, tensors: Mapping[str, Array], specs: Sequence[TensorSpec], description: str) -> None:
+    """Writes an average of committed models. It names no round, since it is none of them."""
+    save_model(path, tensors, specs, {_AVERAGE_KEY: description})
+
+
+def is_path_unused(path: Path) -> bool:
+    """Returns whether `path` is missing or an empty file."""
+    return not path.exists() or (path.is_file() and path.stat().st_size == 0)
 
 
 def check_export_path(path: Path, round_number: int, get_record: Callable[[int], Record]) -> None:
@@ -33,11 +45,11 @@ def check_export_path(path: Path, round_number: int, get_record: Callable[[int],
     """
     from pullpush.storage.model_state import compute_model_hash
 
-    if not path.exists() or (path.is_file() and path.stat().st_size == 0):
+    if is_path_unused(path):
         return
     advice = "so it is not replaced; move it, or choose another path"
     if (exported_round := _read_exported_round(path)) is None:
-        raise ConfigError(f"{path} exists and is not a pullpush export, {advice}")
+        raise ConfigError(f"{path} exists and is not a pullpush export of one round, {advice}")
     if exported_round > round_number:
         raise ConfigError(f"{path} holds a model of round {exported_round}, which is after {round_number}, {advice}")
     if compute_model_hash(load_model(path)[0]) != get_record(exported_round).commit.model_hash:

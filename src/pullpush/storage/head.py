@@ -5,13 +5,14 @@ After a rollback of the commit log, the head of a minority can be an orphan: ano
 
 import contextlib
 from collections.abc import Sequence
+from pathlib import Path
 
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.replica_source import ReplicaSource
-from pullpush.storage.store import Store
+from pullpush.storage.store import BaseStore
 
 
 async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> Record | None:
@@ -43,7 +44,7 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
     return head
 
 
-def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Record, DirectorySource]:
+def read_stored_head(stores: Sequence[BaseStore], *, is_archive: bool) -> tuple[Record, DirectorySource]:
     """Returns the head of stopped replicas or of an archive, and a source that prefers the directories holding it."""
     last_rounds = [store.find_last_round() for store in stores]
     if (last_round := max(last_rounds, default=-1)) < 0:
@@ -51,7 +52,7 @@ def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Reco
     newest_stores = [
         store for store, round_number in zip(stores, last_rounds, strict=True) if round_number == last_round
     ]
-    records: dict[Store, Record] = {}
+    records: dict[BaseStore, Record] = {}
     for store in newest_stores:
         with contextlib.suppress(IntegrityError):
             records[store] = store.read_record(last_round)
@@ -62,9 +63,9 @@ def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Reco
     is_on_majority = len(holders) > len(stores) // 2
     if head.membership and not is_archive:
         replica_sets = ReplicaSets.from_names(head.membership.replicas, head.previous_replicas)
-        is_on_majority = replica_sets.has_majority([store.directory.name for store in holders])
+        is_on_majority = replica_sets.has_majority([Path(store.location).name for store in holders])
     if not is_on_majority:
         raise UnavailableError(
-            f"round {last_round} is on a minority of replicas; resume the run, or read {holders[0].directory}"
+            f"round {last_round} is on a minority of replicas; resume the run, or read {holders[0].location}"
         )
     return head, DirectorySource(sorted(stores, key=lambda store: store not in holders))

@@ -49,7 +49,7 @@ def save_model(
 
 
 def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
-    """Returns a safetensors file's tensors in name order, and their specs if it has any. Refuses NaN and infinity."""
+    """Returns a safetensors file's tensors in name order, and their specs if it has any. Refuses invalid values."""
     try:
         content = Path(path).read_bytes()
         entries = safetensors.deserialize(content)
@@ -62,13 +62,18 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
         if entry["dtype"] not in _DTYPE_BY_CODE:
             raise ConfigError(f"{path}: tensor {name!r} has the unsupported dtype {entry['dtype']}")
         tensors[name] = np.frombuffer(entry["data"], _DTYPE_BY_CODE[entry["dtype"]]).reshape(entry["shape"])
-        if not np.isfinite(tensors[name]).all():
-            raise ConfigError(
-                f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
-            )
-    metadata = _split_file(content)[0].get("__metadata__") or {}
+    specs = _decode_specs(path, _split_file(content)[0].get("__metadata__") or {}, tensors)
+    for spec in specs or describe_arrays(tensors):
+        if not spec.is_valid(tensors[spec.name]):
+            raise ConfigError(f"{path}: tensor {spec.name!r} holds NaN or infinity; only a buffer may hold infinity")
+    return tensors, specs
+
+
+def _decode_specs(
+    path: str | PathLike[str], metadata: Mapping[str, str], tensors: Mapping[str, Array]
+) -> tuple[TensorSpec, ...] | None:
     if _SPECS_KEY not in metadata:
-        return tensors, None
+        return None
     try:
         specs = msgspec.json.decode(metadata[_SPECS_KEY], type=tuple[TensorSpec, ...])
     except msgspec.DecodeError as error:
@@ -77,7 +82,7 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
     stored_types = {name: (array.dtype.name, array.shape) for name, array in tensors.items()}
     if declared_types != stored_types:
         raise ConfigError(f"{path}: the metadata {_SPECS_KEY} does not describe the file's tensors")
-    return tensors, specs
+    return specs
 
 
 def load_initial_model(path: Path) -> tuple[dict[str, Array], Layout]:

@@ -1,7 +1,7 @@
 """The committed state of one round, and the bit-exact step from a round to the next."""
 
 import functools
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,7 +10,7 @@ from blake3 import blake3
 from pullpush.algorithm.codec import SEGMENT_BLOCKS, Encoded, get_encoded_size, list_segments
 from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.floating_point import use_ieee_arithmetic
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, create_aligned_array
 from pullpush.algorithm.outer import OUTER_OPTIMIZERS, create_outer_optimizer
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.errors import ConfigError, IntegrityError
@@ -18,6 +18,11 @@ from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import DTYPES, MAX_TENSOR_COUNT, Array, Layout, resolve_name
 from pullpush.protocol.records import Commit, Manifest
+
+Observer = Callable[[Floats, Floats, slice], None]
+"""Gets a segment of the decoded aggregate, the same values of the parent model, and their blocks."""
+_MIN_THREADED_HASH_BYTES = 2**22
+"""For a smaller model, starting threads takes longer than hashing."""
 
 
 @functools.lru_cache(2 * MAX_TENSOR_COUNT)
@@ -41,8 +46,8 @@ def _group_hash_inputs(tensors: Mapping[str, Array]) -> list[list[Any]]:
     return groups
 
 
-def _hash_groups(groups: list[list[Any]]) -> str:
-    digest = blake3()
+def _hash_groups(groups: list[list[Any]], thread_count: int = 1) -> str:
+    digest = blake3(max_threads=thread_count)
     for group in groups:
         digest.update(group[0] if len(group) == 1 else b"".join(group))
     return digest.hexdigest()
@@ -51,6 +56,12 @@ def _hash_groups(groups: list[list[Any]]) -> str:
 def compute_model_hash(tensors: Mapping[str, Array]) -> str:
     """BLAKE3 over the tensors in name order: the line `name dtype [shape]`, then the little-endian bytes."""
     return _hash_groups(_group_hash_inputs(tensors))
+
+
+def check_model_hash(commit: Commit, model_hash: str) -> None:
+    """Raises IntegrityError unless `model_hash` is that of `commit`."""
+    if model_hash != commit.model_hash:
+        raise IntegrityError(f"the model of round {commit.round} has hash {model_hash}, expected {commit.model_hash}")
 
 
 def _check_method(manifest: Manifest) -> None:
@@ -69,7 +80,9 @@ class Slicing:
         _check_method(manifest)
         self.manifest = manifest
         self.layout = Layout(manifest.tensors)
-        self.block_ranges: list[slice[int, int, None]] = self.layout.split_blocks(manifest.slice_count)
+        self.block_ranges: list[slice[int, int, None]] = self.layout.split_blocks(
+            manifest.slice_count, manifest.channel_block_count
+        )
         self.outer_optimizer = create_outer_optimizer(manifest.outer_optimizer)
         self.channels = create_channels(manifest.channels, self.layout)
         self.parameter_indices = range(manifest.slice_count)
@@ -134,13 +147,14 @@ class Slicing:
 class ModelState:
     """float32 parameters, the outer optimizer's state, the channels' values and the constants."""
 
-    def __init__(self, slicing: Slicing) -> None:
+    def __init__(self, slicing: Slicing, constants: Bytes | None = None) -> None:
+        """`constants` are another state's, which this one then shares."""
         self.slicing = slicing
         layout = slicing.layout
-        self.parameters = np.zeros(layout.value_count, np.float32)
+        self.parameters = create_aligned_array(layout.value_count, np.zeros)
         self.optimizer_state = slicing.outer_optimizer.create_state(layout.value_count)
         self.channel_values = {name: np.zeros(channel.size, np.uint8) for name, channel in slicing.channels.items()}
-        self.constants = np.zeros(layout.constant_size, np.uint8)
+        self.constants = np.zeros(layout.constant_size, np.uint8) if constants is None else constants
         self.views = layout.get_views(self.parameters, self.channel_values["buffers"], self.constants)
         declared = {spec.name: DTYPES[spec.dtype] for spec in layout.specs}
         self._conversions = {name: dtype for name, dtype in declared.items() if self.views[name].dtype != dtype}
@@ -165,14 +179,14 @@ class ModelState:
     def _hash_inputs(self) -> list[list[Any]]:
         return _group_hash_inputs(self.views)
 
-    def compute_hash(self) -> str:
-        """Returns the model hash."""
-        return compute_model_hash(self.get_tensors()) if self._conversions else _hash_groups(self._hash_inputs)
+    def compute_hash(self, thread_count: int = 1) -> str:
+        """Returns the model hash, computed on up to `thread_count` threads."""
+        groups = _group_hash_inputs(self.get_tensors()) if self._conversions else self._hash_inputs
+        return _hash_groups(groups, thread_count if self.parameters.nbytes >= _MIN_THREADED_HASH_BYTES else 1)
 
     def check_hash(self, commit: Commit) -> None:
         """Raises IntegrityError unless this is the model of `commit`."""
-        if (actual := self.compute_hash()) != commit.model_hash:
-            raise IntegrityError(f"the model of round {commit.round} has hash {actual}, expected {commit.model_hash}")
+        check_model_hash(commit, self.compute_hash())
 
     @use_ieee_arithmetic()
     def apply_slice(
@@ -182,25 +196,19 @@ class ModelState:
         coefficients: OuterCoefficients,
         *,
         parent: "ModelState | None" = None,
-        observe: Callable[[Floats, Floats, slice], None] | None = None,
+        observe: Observer | None = None,
+        segments: slice = slice(None),
     ) -> None:
         """Applies one slice of a round's aggregate, from `parent` or in place.
 
-        For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks.
+        Of a slice of the parameters, only `segments` are read and applied. Threads may apply different ones at once.
         """
         parent = parent or self
         if name := self.slicing.channel_names.get(index):
             self.slicing.channels[name].apply_aggregate(payload, parent.channel_values[name], self.channel_values[name])
             return
-        first_block = self.slicing.block_ranges[index].start
-        value_count = self.slicing.get_value_count(index)
-        encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
-        decoded = np.empty(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE), np.float32)
-        for segment in list_segments(value_count):
-            blocks = slice(first_block + segment.start, first_block + segment.stop)
+        for update, blocks in self._decode_segments(index, payload, segments):
             values = get_value_range(blocks)
-            update = decoded[: values.stop - values.start]
-            encoded.decode_blocks(segment.start, update)
             if observe:
                 observe(update, parent.parameters[values], blocks)
             self.slicing.outer_optimizer.apply_step(
@@ -242,3 +250,16 @@ class ModelState:
 
     def _get_optimizer_views(self, values: slice) -> dict[str, Floats]:
         return {name: array[values] for name, array in self.optimizer_state.items()}
+
+    def _decode_segments(
+        self, index: int, payload: Bytes, segments: slice = slice(None)
+    ) -> Iterator[tuple[Floats, slice]]:
+        """Yields each segment's values, which the next one overwrites, and its blocks in the model."""
+        first_block = self.slicing.block_ranges[index].start
+        value_count = self.slicing.get_value_count(index)
+        encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
+        decoded = create_aligned_array(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE))
+        for segment in list_segments(value_count)[segments]:
+            update = decoded[: (segment.stop - segment.start) * BLOCK_SIZE]
+            encoded.decode_blocks(segment.start, update)
+            yield update, slice(first_block + segment.start, first_block + segment.stop)

@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-import itertools
-from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Collection
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -15,11 +14,11 @@ from pullpush.concurrency import TRANSIENT_ERRORS, start_task, try_each
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import compute_hash
 from pullpush.protocol import routes
-from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import Commit, Record, RoundTimings
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.messages import ReplicaStatus, StoredEvaluations
+from pullpush.protocol.records import Commit, Record, Retention, RoundTimings
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
-from pullpush.storage.sources import RECORD_BATCH_SIZE, Source, check_parent
+from pullpush.storage.sources import RECORD_BATCH_SIZE, Source, check_chain
 from pullpush.transport.client import Transport
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
@@ -34,14 +33,23 @@ _Result = TypeVar("_Result")
 
 
 class ReplicaSource(Source):
-    """Reads from the replicas: first the one in `site`, and last those that failed most recently."""
+    """Reads from the replicas: first the one in `site`, and last those that failed most recently.
 
-    def __init__(self, transport: Transport, site: str | None = None, excluded: str | None = None) -> None:
+    With `should_spread`, concurrent reads go to the least busy of the others, so that a bulk copy uses every link.
+    """
+
+    def __init__(
+        self, transport: Transport, site: str | None = None, excluded: str | None = None, *, should_spread: bool = False
+    ) -> None:
         self._transport = transport
         self._site = site
         self._excluded = excluded
+        self._should_spread = should_spread
         self._failed_at: dict[str, float] = {}
+        self._read_counts = Counter[str]()
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
+        self.skipped: frozenset[str] = frozenset()
+        """Replicas that count as unreachable without being asked."""
         self.head: Record | None = None
         """The newest record known to be committed."""
 
@@ -49,10 +57,16 @@ class ReplicaSource(Source):
         """Returns the replicas in the order in which to try them."""
         cutoff = asyncio.get_running_loop().time() - _FAILURE_BACKOFF_SECONDS
         replicas = [
-            replica for replica in self._transport.config.get_servers("replica") if replica.name != self._excluded
+            replica
+            for replica in self._transport.config.get_servers("replica")
+            if replica.name != self._excluded and replica.name not in self.skipped
         ]
         replicas.sort(
-            key=lambda replica: (max(self._failed_at.get(replica.name, cutoff), cutoff), replica.site != self._site)
+            key=lambda replica: (
+                max(self._failed_at.get(replica.name, cutoff), cutoff),
+                replica.site != self._site,
+                self._read_counts[replica.name] if self._should_spread else 0,
+            )
         )
         return [replica.name for replica in replicas]
 
@@ -65,6 +79,7 @@ class ReplicaSource(Source):
         names = self.list_replicas()
 
         async def read_from(name: str) -> _Result:
+            self._read_counts[name] += 1
             try:
                 failed_at = self._failed_at.get(name)
                 async with self._semaphores[name]:
@@ -74,6 +89,8 @@ class ReplicaSource(Source):
             except TRANSIENT_ERRORS:
                 self.record_failure(name)
                 raise
+            finally:
+                self._read_counts[name] -= 1
 
         return await try_each(names, read_from)
 
@@ -98,8 +115,7 @@ class ReplicaSource(Source):
 
         def is_valid(payload: Bytes) -> bool:
             batch = decode_records(payload)
-            for parent, child in itertools.pairwise(batch):
-                check_parent(parent.commit, child.commit)
+            check_chain(batch)
             return head is None or batch[-1].round != head.round or batch[-1] == head
 
         for start in range(first, last + 1, RECORD_BATCH_SIZE):
@@ -108,6 +124,14 @@ class ReplicaSource(Source):
             body = msgspec.msgpack.encode((start, stop + 1 if has_successor else stop))
             payload = await self.fetch(routes.RECORDS.get_path(), body, is_valid)
             records += decode_records(payload)[: stop - start + 1]
+        return records
+
+    async def read_records_from(self, name: str, first: int, last: int) -> list[Record]:
+        """Returns one replica's records, which the caller must link to a record that it trusts."""
+        records: list[Record] = []
+        for start in range(first, last + 1, RECORD_BATCH_SIZE):
+            bounds = start, min(start + RECORD_BATCH_SIZE - 1, last)
+            records += await self._transport.call(name, routes.RECORDS, bounds, idle_seconds=READ_IDLE_SECONDS)
         return records
 
     async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
@@ -141,6 +165,27 @@ class ReplicaSource(Source):
     async def report_log_outage(self) -> ReplicaView:
         """Makes every replica confirm its next record with the commit log, and returns their statuses from then."""
         return ReplicaView(self._transport.config, await self._call_replicas(routes.LOG_OUTAGE, None))
+
+    async def send_retention(self, retention: Retention) -> bool:
+        """Returns whether any replica has accepted `retention`. The others learn of it from that one."""
+        return any((await self._call_replicas(routes.RETAIN, retention)).values())
+
+    async def send_evaluations(self, lines: list[bytes]) -> bool:
+        """Returns whether a majority of the replicas have stored these lines of evaluations.jsonl."""
+        return self._is_majority(await self._call_replicas(routes.ADD_EVALUATIONS, lines, self._is_majority))
+
+    async def read_evaluations(self) -> StoredEvaluations | None:
+        """Returns the lines that a majority of the replicas have between them, or None if no evaluator has started."""
+        replies = await self._call_replicas(routes.EVALUATIONS, None, self._is_majority)
+        if not self._is_majority(replies):
+            raise UnavailableError("no majority of the replicas has answered the request for the evaluations")
+        if not (copies := [copy for copy in replies.values() if copy]):
+            return None
+        lines = dict.fromkeys(line for copy in copies for line in copy.lines)
+        return StoredEvaluations(list(lines), any(copy.is_evaluator_running for copy in copies))
+
+    def _is_majority(self, names: Collection[str]) -> bool:
+        return ReplicaSets.from_record(self.head, self._transport.config).has_majority(names)
 
     async def _call_replicas(
         self,

@@ -1,46 +1,56 @@
-"""Replays a run from round 0, to prove that its stored files reproduce every committed model."""
+"""Replays a run, to prove that its stored files reproduce every committed model."""
 
-from collections.abc import AsyncIterator, Iterator, Sequence
-from functools import partial
+import asyncio
+import os
+from collections.abc import Iterator, Sequence
 
-import numpy as np
-
-from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import gather_all
 from pullpush.errors import IntegrityError
-from pullpush.protocol.records import Commit, Record
-from pullpush.storage.blocking_read import ReadRunner
-from pullpush.storage.model_state import ModelState, Slicing
-from pullpush.storage.sources import Source
+from pullpush.files import compute_hash
+from pullpush.protocol.records import Record
+from pullpush.storage.blocking_read import ReadRunner, iterate_reads
+from pullpush.storage.model_state import ModelState, Slicing, check_model_hash
+from pullpush.storage.sources import Source, apply_aggregate
+
+_MAX_STATE_BYTES = 2**30
+_MAX_CONCURRENT_SEGMENTS = 8
+_HASH_THREAD_COUNT = 4
 
 
 def verify_rounds(run_read: ReadRunner, slicing: Slicing, records: Sequence[Record]) -> Iterator[Record]:
-    """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked."""
-    state = ModelState(slicing)
-    commits = [record.commit for record in records]
-    read_ahead: AsyncIterator[list[Bytes]] | None = None
+    """Yields each of `records`, a parent chain from a snapshot, once its quorum, aggregate and snapshot are checked.
 
-    async def read_round(commit: Commit, source: Source) -> tuple[list[Bytes], list[Bytes]]:
-        """Returns the aggregate and the snapshot of `commit`. After a failure, the read-ahead starts again."""
-        nonlocal read_ahead
-        indices = slicing.list_stored_parts(commit.round)
-        parts = await gather_all(source.read_snapshot_part(commit, index) for index in indices)
-        aggregates = read_ahead or source.iterate_aggregates(slicing, commits[commit.round :])
-        read_ahead = None
-        payloads = await anext(aggregates)
-        read_ahead = aggregates
-        return payloads, parts
+    The segments between snapshots are replayed concurrently. Each must end in the snapshot that starts the next.
+    """
 
-    run_read(lambda source: source.load_snapshot(state, commits[0]))
-    yield records[0]
-    for record in records[1:]:
-        if len(set(record.contributors)) < record.quorum:
-            raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
-        commit = record.commit
-        payloads, parts = run_read(partial(read_round, commit))
-        state.apply_aggregate(payloads, commit.outer_coefficients)
-        state.check_hash(commit)
-        for index, part in enumerate(parts):
-            if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):
-                raise IntegrityError(f"part {index} of the snapshot of round {commit.round} differs from the replay")
-        yield record
+    async def verify_segment(source: Source, segment: Sequence[Record]) -> tuple[list[str], list[str]]:
+        """Returns the hashes of the state's parts before and after the replay."""
+        state = ModelState(slicing)
+        await source.load_snapshot(state, segment[0].commit)
+        first_hashes = await asyncio.to_thread(_hash_parts, state, segment[0].round)
+        aggregates = source.iterate_aggregates(slicing, [record.commit for record in segment[1:]])
+        for record in segment[1:]:
+            if len(set(record.contributors)) < record.quorum:
+                raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
+            await apply_aggregate(state, record.commit, await anext(aggregates))
+            check_model_hash(record.commit, await asyncio.to_thread(state.compute_hash, _HASH_THREAD_COUNT))
+        return first_hashes, await asyncio.to_thread(_hash_parts, state, segment[-1].round)
+
+    interval = slicing.manifest.snapshot_interval
+    segments = [records[start : start + interval + 1] for start in range(0, len(records), interval)]
+    window = min(_MAX_STATE_BYTES // slicing.get_snapshot_size(), os.cpu_count() or 1, _MAX_CONCURRENT_SEGMENTS)
+    results = iterate_reads(run_read, verify_segment, segments, max(window, 1))
+    replayed_hashes: list[str] = []
+    for segment, (stored_hashes, last_hashes) in zip(segments, results, strict=True):
+        for index, replayed_hash in enumerate(replayed_hashes):
+            if replayed_hash != stored_hashes[index]:
+                raise IntegrityError(
+                    f"part {index} of the snapshot of round {segment[0].round} differs from the replay"
+                )
+        replayed_hashes = last_hashes
+        yield from segment[:interval]
+
+
+def _hash_parts(state: ModelState, round_number: int) -> list[str]:
+    """Returns a hash of each part of the snapshot that is stored with a round. The model hash omits the velocity."""
+    indices = state.slicing.list_stored_parts(round_number)
+    return ["".join(map(compute_hash, state.get_snapshot_part(round_number, index))) for index in indices]

@@ -10,7 +10,7 @@ import msgspec
 from yarl import URL
 
 from pullpush.config import ServerSpec
-from pullpush.errors import UnavailableError
+from pullpush.errors import DiskFullError, UnavailableError
 
 
 class EtcdClient:
@@ -44,7 +44,8 @@ class EtcdClient:
             reply = {"error": body.decode(errors="replace").strip()}
         # A streaming call such as lease/keepalive reports its error with status 200.
         if status != HTTPStatus.OK or "error" in reply:
-            raise UnavailableError(f"{member.name} refused {path}: {reply.get('message') or reply.get('error')}")
+            error_type = DiskFullError if status == HTTPStatus.INSUFFICIENT_STORAGE else UnavailableError
+            raise error_type(f"{member.name} refused {path}: {reply.get('message') or reply.get('error')}")
         return reply
 
     async def check_voting(self, member: ServerSpec) -> None:

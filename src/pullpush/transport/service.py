@@ -19,12 +19,13 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import MembershipConfig
-from pullpush.protocol.messages import PROTOCOL_VERSION
+from pullpush.protocol.messages import PROTOCOL_VERSION, LinkMeasurement
 from pullpush.protocol.routes import MessageRoute, Reply, Request, Route
 from pullpush.transport.budget import Budget
 from pullpush.transport.client import MAX_MESSAGE_BYTES, VERSION_HEADER, WEBSOCKET_PING_SECONDS, Transport
 from pullpush.transport.credentials import Identity, create_tls_context
-from pullpush.transport.link_probe import measure_link_rate
+from pullpush.transport.handshakes import HandshakeQueue
+from pullpush.transport.link_probe import measure_link
 from pullpush.transport.peer_connection import PeerConnection, WorkerAccounts
 from pullpush.transport.sockets import create_listener, enable_dead_peer_detection
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
@@ -166,8 +167,11 @@ class Service(ABC):
             read_bufsize=WORKER_BUFFER_SIZE,
             auto_decompress=False,
         )
+        handshakes = HandshakeQueue()
         loop = asyncio.get_running_loop()
-        await loop.create_server(lambda: PeerConnection(context, handler, self._accounts), sock=listener, backlog=8192)
+        await loop.create_server(
+            lambda: PeerConnection(context, handler, handshakes, self._accounts), sock=listener, backlog=8192
+        )
         _logger.info("listening on %s:%d", *address)
         await race(self.run(), self.transport.follow_config())
 
@@ -226,7 +230,8 @@ class Service(ABC):
         return time.time()
 
     async def _handle_probe(self, call: Call) -> int:
-        return len(await call.read_body())
+        """Discards the body as it arrives, since mapping memory for it can be slower than the link."""
+        return sum([len(chunk) async for chunk in call.request.content.iter_any()])
 
-    async def _handle_measure(self, call: Call, server: str) -> float:
-        return await measure_link_rate(self.transport, server)
+    async def _handle_measure(self, call: Call, server: str) -> LinkMeasurement:
+        return await measure_link(self.transport, server)

@@ -13,16 +13,21 @@ import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
+from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
+from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.messages import ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
 from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
+from pullpush.worker.buffer_shapes import adopt_buffer_shapes
 from pullpush.worker.committed_model import CommittedModel
 from pullpush.worker.connection import Connection
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE, load_worker_config, resolve_worker_index
+from pullpush.worker.pauses import PauseTracker
+from pullpush.worker.progress import Progress
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
@@ -74,10 +79,12 @@ class ArrayWorker:
         self.index = resolve_worker_index(self.config, index)
         self.milestones: dict[str, float] = {}
         """When the last round was `encoded`, `delivered`, `sealed`, `committed` and `verified`."""
+        self._progress = Progress()
         self._thread = LoopThread()
         self._connection: Connection
         try:
             self._connection = self._thread.run(self._create_connection())
+            self._thread.submit(self._progress.send_heartbeats(self._connection.send_report))
             self._join_run(tensors, specs)
         except BaseException:
             self.close()
@@ -85,6 +92,7 @@ class ArrayWorker:
         self._round: Round | None = None
         self._local_steps = self.config.run.local_steps
         self._timer = RoundTimer()
+        self._pauses = PauseTracker()
         self._uploader = Uploader(self._connection)
 
     @property
@@ -100,6 +108,7 @@ class ArrayWorker:
 
     def close(self) -> None:
         """Leaves the run. The others continue without this worker."""
+        self._progress.stop_training()
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
 
     def begin_round(self) -> Round | None:
@@ -107,6 +116,7 @@ class ArrayWorker:
 
         Returns None once the run has ended; `tensors` is then the final committed model.
         """
+        self._progress.stop_training()
         committed = self._committed
         while (head := self._thread.run(self._connection.wait_for_head(0)).head).round > committed.commit.round:
             # Consumes the offset, which belongs to the round that was missed.
@@ -122,30 +132,37 @@ class ArrayWorker:
         self._consensus.begin_round(committed.state.parameters, head.spread)
         is_consecutive = self._round is not None and self._round.number == head.round
         self._timer.start_round(self._connection.opened_at if is_consecutive else None)
+        self._pauses.start_round(self._timer.started_at)
         self._local_steps = head.next_local_steps or self.config.run.local_steps
-        outer_momentum = self._slicing.outer_optimizer.compute_coefficients(
-            self.algorithm, head.schedule_round + 1, self.config.run.rounds
-        ).momentum
+        outer_momentum = self._predict_coefficients().momentum
         self._round = Round(head.round + 1, head.schedule_round, head.model_hash, self._local_steps, outer_momentum)
+        self._progress.start_training()
         return self._round
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
+        self._progress.record_step()
+        self._pauses.record_steps(step_count, time.monotonic())
         if step_count >= self._local_steps or self._is_superseded():
             return True
-        return self._timer.is_upload_due(self._connection.due_at) and step_count >= self.config.min_local_steps
+        due_at = self._pauses.extend_deadline(self._connection.due_at)
+        return self._timer.is_upload_due(due_at) and step_count >= self.config.min_local_steps
 
-    def finish_round(self, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> Outcome:
+    def finish_round(
+        self, step_count: int, learning_rate_sums: float | Mapping[str, float], *, schedule_digest: str = ""
+    ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
         `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name. If local
-        training diverged, it returns at once, and the next round starts from the committed model.
+        training diverged, it returns at once, and the next round starts from the committed model. Raises ConfigError if
+        `schedule_digest` is not empty, and is not the most frequent one in the round.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
+        self._progress.stop_training()
         stopped_at = time.monotonic()
-        train_seconds = stopped_at - self._timer.started_at
+        train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
         # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
         step_count = min(operator.index(step_count), self.config.run.local_steps)
 
@@ -155,7 +172,7 @@ class ArrayWorker:
         if not self._is_superseded():
             step_fraction = min(step_count / current.local_steps, 1)
             self._consensus.record_work(self._order_by_tensor(learning_rate_sums), step_fraction)
-            header = self._create_header(current, step_count, train_seconds)
+            header = self._create_header(current, step_count, train_seconds, schedule_digest)
             refusal = self._upload_until_commit(header)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
@@ -166,6 +183,8 @@ class ArrayWorker:
         # Apply: download the committed aggregate, make the outer step and verify the model hash.
         announcement = self._thread.run(self._connection.wait_for_head(current.number))
         is_included = header is not None and announcement.sealed_nonce == header.nonce
+        if schedule_digest and announcement.head.round == current.number:
+            self._check_schedule(current, schedule_digest, announcement.schedule_digest)
         self._committed.advance_to(announcement.head, is_included)
         self.milestones["sealed"] = self._committed.downloader.sealed_at
         self.milestones["committed"] = self._connection.opened_at
@@ -189,6 +208,7 @@ class ArrayWorker:
         """The run's `[algorithm]` table, with the value of each "auto"."""
         self._slicing = slicing = Slicing(reply.manifest)
         self.layout = slicing.layout
+        tensors, specs = adopt_buffer_shapes(self.layout, tensors, specs)
         self.layout.check_specs(specs)
 
         shard_sizes = np.array(reply.membership.apply_to(self.config).shard_sizes)
@@ -204,8 +224,13 @@ class ArrayWorker:
         self.channel_values = {name: np.zeros_like(value) for name, value in state.channel_values.items()}
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
         self.tensors = self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants)
-        bits = self.config.algorithm.upload_bits
+        bits = self.algorithm.upload_bits
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
+
+    def _predict_coefficients(self) -> OuterCoefficients:
+        """Returns those of the open round's outer step, unless the leader skips ahead in the schedule."""
+        round_number = self.verified_commit.schedule_round + 1
+        return self._slicing.outer_optimizer.compute_coefficients(self.algorithm, round_number, self.config.run.rounds)
 
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))
@@ -222,8 +247,19 @@ class ArrayWorker:
             return np.array([values.get(spec.name, 0) for spec in specs], np.float32)
         return np.array([values] * len(specs), np.float32)
 
-    def _create_header(self, current: Round, step_count: int, train_seconds: float) -> ContributionHeader:
+    def _check_schedule(self, current: Round, digest: str, expected_digest: str) -> None:
+        if expected_digest not in ("", digest):
+            raise ConfigError(
+                f"the learning-rate schedule of worker {self.index} differs from that of other workers in round "
+                f"{current.number}; compute it from load_worker_config().run or worker.global_step, not from the "
+                "length of the loader or a counter of the loop"
+            )
+
+    def _create_header(
+        self, current: Round, step_count: int, train_seconds: float, schedule_digest: str
+    ) -> ContributionHeader:
         compute_seconds = train_seconds * current.local_steps / max(step_count, 1)
+        compute_seconds += self._pauses.predict_paused_seconds(current.local_steps)
         return ContributionHeader(
             run_id=self._slicing.manifest.run_id,
             round=current.number,
@@ -232,6 +268,7 @@ class ArrayWorker:
             steps=step_count,
             train_seconds=train_seconds,
             projected_seconds=self._timer.project_round_seconds(compute_seconds),
+            schedule_digest=schedule_digest,
         )
 
     def _encode_slice(self, index: int) -> Bytes:
@@ -248,10 +285,7 @@ class ArrayWorker:
             for index in order_slices(self._slicing, self.index):
                 uploads.append(self._thread.submit(uploader.upload_slice(header, index, self._encode_slice(index))))
             self.milestones["encoded"] = time.monotonic()
-            self._thread.submit(self._committed.downloader.enable_prefetch(header.round))
-            self._thread.run(
-                self._connection.wait_for_head(header.round, should_stop=lambda: uploader.refusal == "non-finite")
-            )
+            self._committed.wait_for_commit(self._predict_coefficients(), lambda: uploader.refusal == "non-finite")
         finally:
             for upload in uploads:
                 upload.cancel()

@@ -13,6 +13,7 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, mainta
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.announcement_stream import decode_announcement
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
 from pullpush.protocol.records import AttemptId
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE, SUBSCRIBE_PATH
@@ -73,8 +74,9 @@ class Connection:
         """Returns the message that ended the subscription, or None if the connection failed."""
         try:
             async with self.transport.subscribe(name, path) as websocket:
+                announcement = None
                 while (message := await websocket.receive()).type == WSMsgType.BINARY:
-                    announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
+                    announcement = decode_announcement(message.data, announcement)
                     self._leaders.pop(name, None)
                     if announcement:
                         self._leaders[name] = announcement, websocket
@@ -99,7 +101,7 @@ class Connection:
         previous = self.announcement
         now = time.monotonic()
         if previous and announcement.head.round <= previous.head.round and announcement.head != previous.head:
-            if announcement.generation > previous.generation:
+            if announcement.generation != previous.generation:
                 self.error = IntegrityError(
                     f"the operator resumed the run from before round {previous.head.round}, which worker {self.index} "
                     "has seen; restart the worker"

@@ -4,33 +4,46 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable
+from typing import NamedTuple
 
 import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_task
-from pullpush.errors import UnavailableError
+from pullpush.errors import PullPushError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.records import AttemptId, Commit
 from pullpush.protocol.routes import Route
 from pullpush.storage.model_state import Slicing
+from pullpush.storage.retention import MIN_SKIP_ROUNDS
 from pullpush.worker.connection import Connection
 from pullpush.worker.transfers import TransferSlots, order_slices
 
-MAX_CATCH_UP_COUNT = 16
-"""Committed blobs may have to come from a replica first, so more of those reads overlap."""
 DOWNLOAD_IDLE_SECONDS = 30.0
 
 
+class OutdatedError(PullPushError):
+    """A download failed, and its round is so old that the replicas may have deleted it."""
+
+
+class PrefetchedSlice(NamedTuple):
+    """A slice of an attempt that may never commit. The prefetch of a later attempt overwrites `payload`."""
+
+    attempt_id: AttemptId
+    slice_index: int
+    payload: Bytes
+
+
 class Downloader:
-    """Retries every download until it succeeds or the connection has an error."""
+    """Retries every download until it succeeds, is outdated, or the connection has an error."""
 
     def __init__(self, connection: Connection, slicing: Slicing) -> None:
         self._connection = connection
         self._slicing = slicing
         self.sealed_at = 0.0
         """When the newest prefetch started."""
-        self._catch_up_slots = asyncio.Semaphore(MAX_CATCH_UP_COUNT)
+        self.prefetched_slices: tuple[PrefetchedSlice, ...] = ()
+        """Of the newest attempt, in order of arrival. Any thread may read it."""
         self._prefetch_slots = TransferSlots()
         self._prefetch_outputs = [np.empty(slicing.get_aggregate_size(index), np.uint8) for index in slicing.indices]
         self._prefetch_round: int | None = None
@@ -76,13 +89,13 @@ class Downloader:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 if prefetch and not prefetch.done():
                     return await race(await_prefetch(prefetch), abort_if_lost(name))
-                return await race(self._fetch_blob(name, path), abort_if_lost(name))
+                fetch = connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+                return await race(fetch, abort_if_lost(name))
             failure_count += 1
+            head_round = connection.announcement.head.round if connection.announcement else 0
+            if 0 < commit.round < self._slicing.get_snapshot_round(head_round - MIN_SKIP_ROUNDS):
+                raise OutdatedError(f"round {commit.round} cannot be downloaded, and the run is at {head_round}")
             await asyncio.sleep(RETRY_SECONDS)
-
-    async def _fetch_blob(self, name: str, path: str) -> Bytes:
-        async with self._catch_up_slots:
-            return await self._connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
 
     def _start_prefetch(self) -> None:
         connection = self._connection
@@ -94,6 +107,7 @@ class Downloader:
         for task in self._prefetch_tasks.values():
             task.cancel()
         self.sealed_at = time.monotonic()
+        self.prefetched_slices = ()
         self._prefetch_attempt = announcement.attempt
         attempt_id = AttemptId(announcement.head.round + 1, announcement.attempt)
         self._prefetch_tasks = {
@@ -107,4 +121,6 @@ class Downloader:
         async with self._prefetch_slots.hold(name):
             views = self._slicing.order_by_segment(index, output)
             await self._connection.transport.fetch_into(name, path, views, DOWNLOAD_IDLE_SECONDS)
+        self.prefetched_slices += (PrefetchedSlice(attempt_id, index, output),)
+        self._connection.changed.notify()
         return output

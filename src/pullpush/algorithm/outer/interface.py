@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Floats, create_aligned_array
 from pullpush.algorithm.settings import ResolvedSettings
 
 
@@ -25,7 +25,7 @@ class OuterOptimizer(ABC):
 
     def create_state(self, value_count: int) -> dict[str, Floats]:
         """Returns the state of round 0. It is zero, so that snapshot 0 need not store it."""
-        return {name: np.zeros(value_count, np.float32) for name in self.state_names}
+        return {name: create_aligned_array(value_count, np.zeros) for name in self.state_names}
 
     @abstractmethod
     def compute_coefficients(

@@ -11,6 +11,9 @@ from pullpush.algorithm.kernels import Floats, compile_kernel
 from pullpush.algorithm.outer.interface import OuterCoefficients, OuterOptimizer
 from pullpush.algorithm.settings import ResolvedSettings
 
+_WARM_UP_FRACTION = 0.1
+_MAX_WARM_UP_ROUND_COUNT = 200
+
 
 class NesterovOptimizer(OuterOptimizer):
     """The optimizer of every run whose manifest names none."""
@@ -22,11 +25,18 @@ class NesterovOptimizer(OuterOptimizer):
     ) -> OuterCoefficients:
         """The momentum is capped in short runs, which would end before its oscillation decays: see journal/recipe.md.
 
+        The gain rises linearly over the first tenth of the run, so that the drift correction, which starts at zero, can
+        catch up before the gain multiplies the drift: see journal/step-damping.md.
+
         The last round is a plain average, so that the exported model does not lie beyond the workers' models.
         """
         if round_number >= round_count:
             return OuterCoefficients(rate=1.0, momentum=0.0)
-        return OuterCoefficients(settings.outer_rate, min(settings.outer_momentum, 1 - 1 / math.sqrt(round_count)))
+        momentum = min(settings.outer_momentum, 1 - 1 / math.sqrt(round_count))
+        progress = round_number / min(_WARM_UP_FRACTION * round_count, _MAX_WARM_UP_ROUND_COUNT)
+        if progress < 1:
+            momentum = 1 - 1 / (1 + progress * momentum / (1 - momentum))
+        return OuterCoefficients(settings.outer_rate, momentum)
 
     def apply_step(
         self,

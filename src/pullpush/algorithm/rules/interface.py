@@ -1,6 +1,7 @@
 """What the servers and the simulator require of an aggregation rule."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -9,16 +10,18 @@ import numpy as np
 from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.sketch import SKETCH_SIZE, Projection
+from pullpush.algorithm.tiles import Tile
+from pullpush.algorithm.whitening import Whitening
 
 EMPTY_RULE_STATE: Floats = np.zeros(0, np.float32)
 """Every rule's state before round 1, and after all stored copies were lost."""
 
 
 class Sketcher(Protocol):
-    """Measures uploads on an aggregator. The leader adds up the results of a contribution's slices."""
+    """Measures one slice of the uploads on an aggregator."""
 
-    def measure(self, payload: Bytes, bits: int, blocks: slice = ...) -> tuple[Floats, Doubles]:
-        """Returns the sketch of the payload of `blocks`, and its squared norm in each tensor that they overlap."""
+    def measure(self, payload: Bytes, bits: int) -> tuple[Floats, Doubles]:
+        """Returns the sketch of `payload`, and its squared norm in each tensor that the slice overlaps."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -68,9 +71,18 @@ class AggregationRule(ABC):
     def __init__(self, settings: AlgorithmSettings) -> None:
         self.settings = settings
 
-    def create_sketcher(self, seed: int, block_tensors: Indices) -> Sketcher:
-        """Returns what aggregators measure with. Workers do not know `seed`."""
-        return Projection(seed, block_tensors)
+    def create_sketcher(self, seed: int, tiles: Sequence[Tile], whitening: Whitening | None) -> Sketcher:
+        """Returns what aggregators measure the slice of `tiles` with. Workers do not know `seed`."""
+        return Projection(seed, tiles, whitening)
+
+    def combine_slices(self, sketches: Floats) -> Doubles:
+        """Returns a sketch per contribution, given `sketches[contribution, slice]`."""
+        totals: Doubles = sketches.sum(axis=1, dtype=np.float64)
+        return totals
+
+    def needs_whitening(self, worker_count: int) -> bool:
+        """Returns whether aggregators sample the uploads and fit a whitening for `create_sketcher`."""
+        return False
 
     @abstractmethod
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:

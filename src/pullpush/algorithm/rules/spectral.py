@@ -10,6 +10,7 @@ from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterSt
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
+from pullpush.algorithm.whitening import add_equalized_slices
 
 NORM_CLIP_FACTOR = 1.25
 """Limit of an update's norm, as a multiple of the (f + 1)-th largest norm. See journal/clipping.md."""
@@ -23,11 +24,13 @@ TRUST_RECOVERY = 0.02
 """Per round. With instant recovery, a worker could cancel its deviation sums in rounds in which it has no weight."""
 TRUST_SLACK = 1.2
 """Later rounds start from this multiple of a round's trust, so small penalties do not carry over."""
-MAX_SUPPORTED_RATIO = 1.05
+MAX_SUPPORTED_RATIO = 1.1
 """A bias that more than f workers share may reach this multiple of the limits. See journal/minorities.md."""
 SUPPORT_WARMUP_ROUND_COUNT = 20
 """Divided by the round number, this is added to MAX_SUPPORTED_RATIO. A class that a warm start lacks gives its holders
 three times the usual bias, until the model has learned it."""
+MAX_GROUP_SHARE = 0.2
+"""The largest part of a group that one heavy shard counts as. With more, its honest bias would exceed the limit."""
 MIN_WEIGHT_FRACTION = 0.02
 """Below this fraction of its nominal weight, a contribution gets no weight at all."""
 
@@ -36,6 +39,12 @@ class SpectralRule(AggregationRule):
     """Bounds the bias that any f workers can add to the aggregate, over a few rounds and over hundreds."""
 
     caps_shard_weights = True
+
+    def needs_whitening(self, worker_count: int) -> bool:
+        return self.settings.get_byzantine_count(worker_count) > 0
+
+    def combine_slices(self, sketches: Floats) -> Doubles:
+        return add_equalized_slices(sketches)
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
         filter_state = FilterState(state, inputs.worker_count)
@@ -89,6 +98,13 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     return deviations.astype(np.float32)
 
 
+def _compute_weight_ratios(shard_weights: Doubles, group_size: int) -> Doubles:
+    """Returns how many workers each contribution counts as: more than 1 only for the `group_size` heaviest shards."""
+    max_ratio = max(MAX_GROUP_SHARE * group_size, 1)
+    ratios: Doubles = np.clip(shard_weights / np.sort(shard_weights)[-group_size - 1], 1, max_ratio)
+    return ratios
+
+
 def _compute_trust(inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int) -> Doubles:
     """Returns each contribution's trust, and adds this round to the workers' rows of `state`."""
     rows = state.worker_rows
@@ -98,6 +114,7 @@ def _compute_trust(inputs: RuleInputs, clip_factors: Doubles, state: FilterState
     displacements = state.get_displacements().astype(np.float64)
     directions = (displacements / (np.linalg.norm(displacements, axis=1, keepdims=True) + 1e-100)).astype(np.float32)
     max_supported_ratio = MAX_SUPPORTED_RATIO + SUPPORT_WARMUP_ROUND_COUNT / (1 + state.aggregate_count)
+    weight_ratios = _compute_weight_ratios(inputs.shard_weights, group_size)
     # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
     state.decay_deviation_sums()
     trust = np.ones(len(deviations))
@@ -107,14 +124,14 @@ def _compute_trust(inputs: RuleInputs, clip_factors: Doubles, state: FilterState
     for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= shares @ deviations / shares.sum()
-        total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
+        total[is_sealed] += (trust * weight_ratios).astype(np.float32)[:, None] * deviations
         trust *= filter_groups(
             total,
             directions,
             is_sealed,
             group_size,
             max_supported_ratio=max_supported_ratio,
-            is_long_sum=total is totals[0],
+            is_short_sum=total is totals[-1],
         )
     rows[is_sealed, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
     return np.minimum(trust, ceiling, out=trust)

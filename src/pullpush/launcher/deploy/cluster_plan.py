@@ -1,6 +1,7 @@
 """Turns the options of `pullpush init` into a cluster file."""
 
 import itertools
+import statistics
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -12,12 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import Rule
-from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
+from pullpush.config import ClusterFile, Config, Name, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES
-from pullpush.launcher.deploy.revocations import find_revoked_workers
+from pullpush.launcher.deploy.template import load_template, replace_workers
 from pullpush.launcher.finish_by import parse_finish_by
+from pullpush.launcher.overrides import Overrides, apply_overrides
 from pullpush.launcher.topology import plan_servers
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
 from pullpush.transport.credentials import AUTHORITY
@@ -39,6 +41,7 @@ class ClusterPlan:
     rule: Rule | None
     finish_by: str | None
     template: Path | None
+    overrides: Overrides
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
@@ -50,13 +53,17 @@ class ClusterPlan:
             _check_outputs_are_absent(config)
             create_directory(path.parent)
             config.document.save(path)
+            if indices := ", ".join(map(str, sorted(config.revoked_workers))):
+                print(f"{path}: these revoked workers get no certificate: {indices}", file=sys.stderr)
             return config
         config = Config.load(path)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
             _check_outputs_are_absent(config)
         if any(astuple(self)):
             is_complete = self.template or (self.servers and self.workers and self.rounds)
-            has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
+            has_same_deadline = bool(self.finish_by or self.overrides.get("run.finish_by")) == bool(
+                config.run.finish_by
+            )
             if not (
                 is_complete
                 and has_same_deadline
@@ -77,36 +84,49 @@ class ClusterPlan:
             finish_by=finish_by,
         )
         algorithm = replace(document.algorithm, rule=self.rule or document.algorithm.rule)
-        return replace(document, run=run, algorithm=algorithm)
+        changed = apply_overrides(replace(document, run=run, algorithm=algorithm), self.overrides)
+        has_other_counts = [group.count for group in changed.workers] != [group.count for group in document.workers]
+        if run.revoked_workers and has_other_counts and "run.revoked_workers" not in self.overrides:
+            raise ConfigError(
+                "--set changes a worker count, so run.revoked_workers would name other machines; use --workers and "
+                "--workers-per-host, or also set run.revoked_workers"
+            )
+        return changed
 
     def _load_template(self, template: Path) -> ClusterFile:
-        if self.servers or self.workers or self.workers_per_host or self.first_port:
-            raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
-        config = Config.load(template)
-        document = config.document
-        for field in ("data_directory", "credentials_directory", "initial_model"):
-            if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
-                raise ConfigError(f"{template}: both runs would share run.{field} = {value}; copy and edit the file")
-        revoked = tuple(sorted(find_revoked_workers(config)))
-        if revoked:
-            indices = ", ".join(map(str, revoked))
-            print(f"{template}: these revoked workers get no certificate: {indices}", file=sys.stderr)
-        return replace(document, run=replace(document.run, revoked_workers=revoked or None))
+        document = load_template(template)
+        if self.servers:
+            document = replace(document, servers=self._plan_servers(self.servers))
+        elif self.first_port:
+            raise ConfigError("--first-port needs --servers, because --template gives the servers' ports")
+        groups = self._plan_workers(self.workers, document.workers) if self.workers else document.workers
+        if self.workers_per_host:
+            groups = tuple(replace(group, count=self.workers_per_host) for group in groups)
+        return replace_workers(document, groups)
 
     def _plan_hosts(self, path: Path) -> ClusterFile:
         if not (self.servers and self.workers and self.rounds):
             raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds, or --template")
-        site_hosts = _parse_host_lists("--servers", self.servers)
-        ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
-        use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
         return ClusterFile(
             run=RunSettings(rounds=self.rounds),
-            servers=plan_servers(site_hosts, use_etcd, lambda host: next(ports[host])),
-            workers=tuple(
-                WorkerGroup(host=host, site=site, count=self.workers_per_host or 1)
-                for site, hosts in _parse_host_lists("--workers", self.workers).items()
-                for host in hosts
-            ),
+            servers=self._plan_servers(self.servers),
+            workers=self._plan_workers(self.workers, ()),
+        )
+
+    def _plan_servers(self, host_lists: Sequence[str]) -> tuple[ServerSpec, ...]:
+        site_hosts = _parse_host_lists("--servers", host_lists)
+        ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
+        use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
+        return plan_servers(site_hosts, use_etcd, lambda host: next(ports[host]))
+
+    def _plan_workers(self, host_lists: Sequence[str], earlier: Sequence[WorkerGroup]) -> tuple[WorkerGroup, ...]:
+        """A host keeps its count in `earlier`, and a new host gets the most common one."""
+        counts = {group.host: group.count for group in earlier}
+        default_count = statistics.mode(counts.values()) if counts else 1
+        return tuple(
+            WorkerGroup(host=host, site=site, count=self.workers_per_host or counts.get(host, default_count))
+            for site, hosts in _parse_host_lists("--workers", host_lists).items()
+            for host in hosts
         )
 
 

@@ -19,6 +19,7 @@ from pullpush.launcher.deploy.bundles import (
 )
 from pullpush.launcher.deploy.leader_probe import OverdueMonitor, is_worker_needed
 from pullpush.launcher.etcd.member import request_reset
+from pullpush.launcher.hang_detector import HangDetector
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.supervisor import Supervisor
@@ -88,7 +89,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
         raise ConfigError(f"{config.path} has no worker on {host}")
     _check_worker_credentials(config, host, indices)
     indices_by_name = {get_worker_name(index): index for index in indices}
-    # Revoked workers keep their LOCAL_RANK, so that no other worker moves to their device.
+    # Revoked workers keep their local index, so that no other worker moves to their device.
     all_processes = create_worker_processes(config, get_worker_indices(config)[host], command, None)
     processes = {process.name: process for process in all_processes if process.name in indices_by_name}
     config_errors: list[WorkerConfigError] = []
@@ -103,10 +104,17 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
         return is_worker_needed(config.path, indices_by_name[name])
 
     with hold_lock(_get_lock_path(config, host, "workers"), f"`pullpush workers` for {host}"):
+        data_directory = config.resolve_path(config.run.data_directory)
         for process in processes.values():
-            process.collect_config_errors(config.resolve_path(config.run.data_directory))
+            process.collect_config_errors(data_directory)
         overdue_monitor = OverdueMonitor(config.path, indices[0])
-        _supervise(list(processes.values()), should_restart=should_restart, on_poll=overdue_monitor.poll)
+        hang_detector = HangDetector(processes.values(), data_directory, log_event, config.run.step_timeout_seconds)
+
+        def poll_monitors() -> None:
+            overdue_monitor.poll()
+            hang_detector.poll()
+
+        _supervise(list(processes.values()), should_restart=should_restart, on_poll=poll_monitors)
     if config_errors:
         raise config_errors[0]
 

@@ -26,11 +26,11 @@ class _RevokedError(RunFailedError):
 def is_worker_needed(cluster_file: Path, index: int) -> bool:
     """Returns whether to restart an exited worker. Raises RunFailedError if the run has failed."""
     try:
-        head = _read_head(cluster_file, index)
+        announcement = _ask_leader(cluster_file, index)
     except _RevokedError as error:
         log_event(f"{error}, so it is not restarted")
         return False
-    return not (head and head.is_final)
+    return not (announcement and announcement.head.is_final)
 
 
 class OverdueMonitor:
@@ -40,6 +40,8 @@ class OverdueMonitor:
         self._cluster_file = cluster_file
         self._index = index
         self._checked_at = time.monotonic()
+        self._announcement: Announcement | None = None
+        """The last one received. Its `finish_by` takes precedence over this host's cluster file, which may be stale."""
         self._has_previous_head = False
         self._previous_head: Commit | None = None
         """From the previous check after the deadline; None if no leader answered it."""
@@ -51,11 +53,13 @@ class OverdueMonitor:
             return
         self._checked_at = time.monotonic()
         with contextlib.suppress(ConfigError, _RevokedError):
-            finish_by = Config.load(self._cluster_file).run.finish_by
+            announcement = _ask_leader(self._cluster_file, self._index)
+            self._announcement = announcement or self._announcement
+            finish_by = self._get_finish_by()
             if finish_by is None or datetime.now(UTC) < finish_by:
                 self._has_previous_head = False
                 return
-            head = _read_head(self._cluster_file, self._index)
+            head = announcement.head if announcement else None
             if self._has_previous_head and head == self._previous_head:
                 raise OverdueError(
                     f"run.finish_by = {finish_by.isoformat()} has passed, and no round was committed in "
@@ -64,8 +68,14 @@ class OverdueMonitor:
             self._has_previous_head = True
             self._previous_head = head
 
+    def _get_finish_by(self) -> datetime | None:
+        if self._announcement is None:
+            return Config.load(self._cluster_file).run.finish_by
+        timestamp = self._announcement.finish_by
+        return None if timestamp is None else datetime.fromtimestamp(timestamp, UTC)
 
-def _read_head(cluster_file: Path, index: int) -> Commit | None:
+
+def _ask_leader(cluster_file: Path, index: int) -> Announcement | None:
     """Returns None if no leader answers. It does not subscribe, which would compete with a running worker `index`."""
     try:
         announcement = asyncio.run(_read_announcement(Config.load(cluster_file), index))
@@ -77,7 +87,7 @@ def _read_head(cluster_file: Path, index: int) -> Commit | None:
         return None
     if announcement.failure:
         raise RunFailedError(f"the run failed: {announcement.failure}")
-    return announcement.head
+    return announcement
 
 
 async def _read_announcement(config: Config, index: int) -> Announcement:

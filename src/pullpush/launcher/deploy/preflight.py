@@ -1,6 +1,7 @@
 """`pullpush check`: the faults of a deployment that can be found before its run starts."""
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 import math
@@ -10,19 +11,24 @@ from collections.abc import Collection, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
-from msgspec import Struct
+from msgspec.structs import replace
 
-from pullpush.algorithm.codec import get_encoded_size
 from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.launcher.deploy.bundles import get_admitted_indices, load_certificate
+from pullpush.launcher.deploy.findings import Finding
+from pullpush.launcher.deploy.round_costs import MEASURE_IDLE_SECONDS, measure_cpu_seconds, measure_host_rate
+from pullpush.launcher.deploy.round_model import Network, RoundModel
+from pullpush.launcher.deploy.run_plan import PlanInputs, check_plan
+from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.initial_model import check_initial_model
 from pullpush.protocol import routes
-from pullpush.protocol.layout import Layout
-from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.messages import LinkMeasurement, ReplicaStatus
+from pullpush.server.coordinator.recovery import create_manifest
 from pullpush.storage.model_file import load_initial_model
+from pullpush.storage.model_state import Slicing
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 
@@ -33,18 +39,23 @@ _SLOW_LINK_SECONDS = 10.0
 _RECORD_BYTES_PER_WORKER = 100
 _FILE_OVERHEAD_BYTES = 4096
 _DISK_MARGIN = 1.2
+_MAX_ROUND_COUNT = 10**7
+_MIN_STEP_SECONDS = 1e-6
+_MAX_STEP_SECONDS = 1e5
 
 
-class Finding(Struct, frozen=True):
-    """One line of the result."""
+def run_checks(
+    config: Config, wait_seconds: float = 0, step_seconds: float | None = None, finish_by: str | None = None
+) -> list[Finding]:
+    """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to be ready.
 
-    level: Literal["ok", "warning", "error"]
-    topic: Literal["placement", "certificates", "model", "deadline", "reachability", "link", "replica", "disk"]
-    message: str
-
-
-def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
-    """Checks the files on this machine and the servers, after waiting up to `wait_seconds` for all to be ready."""
+    With `step_seconds`, it also plans the time until `finish_by`, by default the cluster file's.
+    """
+    if step_seconds is not None and not _MIN_STEP_SECONDS <= step_seconds <= _MAX_STEP_SECONDS:
+        raise ConfigError(f"--step-seconds {step_seconds}: expected {_MIN_STEP_SECONDS:g} to {_MAX_STEP_SECONDS:g}")
+    if finish_by and step_seconds is None:
+        raise ConfigError(f"--finish-by {finish_by} applies only to the plan; add --step-seconds")
+    window_end = parse_finish_by(finish_by, datetime.now(UTC)) if finish_by else config.run.finish_by
     with Client(config.path, timeout_seconds=0) as client:
         layout = load_initial_model(config.initial_model_path)[1]
         deadline = time.monotonic() + wait_seconds
@@ -54,16 +65,35 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
         findings = [*check_placement(config, head.revoked if head else ()), *check_certificates(config, now)]
+        manifest = create_manifest(config, layout)
         if head:
             try:
                 with contextlib.suppress(UnavailableError):
-                    check_initial_model(config, client.get_records(0, 0)[0])
+                    first_record = client.get_records(0, 0)[0]
+                    check_initial_model(config, first_record)
+                    manifest = first_record.manifest or manifest
             except ConfigError as error:
                 findings.append(Finding("error", "model", str(error)))
     if not (head and head.commit.is_final):
         findings += check_deadline(config, health, now)
-    findings += [*_check_hosts(config, health), *asyncio.run(_check_links(config, health, layout))]
-    return findings + list(check_disks(config, layout, health.replicas))
+    slicing = Slicing(manifest)
+    link_findings, site_links = asyncio.run(_check_links(config, health, slicing))
+    findings += [*_check_hosts(config, health), *link_findings, *check_disks(config, slicing, health.replicas)]
+    if step_seconds is None:
+        return findings
+    if health.problems or any(finding.level == "error" for finding in link_findings):
+        return [*findings, Finding("warning", "plan", "a plan needs an answer from every server and link")]
+    inputs = PlanInputs(
+        step_seconds=step_seconds,
+        window_seconds=(window_end - now).total_seconds() if window_end and window_end > now else None,
+        remaining_round_count=config.run.rounds - (head.commit.schedule_round if head else 0),
+        max_round_count=count_storable_rounds(config, slicing, health.replicas),
+    )
+    try:
+        network = Network(asyncio.run(measure_host_rate(config)), site_links)
+    except PullPushError as error:
+        return [*findings, Finding("error", "link", f"with all aggregators sending: {error}")]
+    return [*findings, *check_plan(RoundModel(config, slicing, network, measure_cpu_seconds(config, slicing)), inputs)]
 
 
 def check_deadline(config: Config, health: ServerHealth, now: datetime) -> Iterator[Finding]:
@@ -138,25 +168,37 @@ def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
             yield Finding("warning" if expiry > end else "error", "certificates", message)
 
 
-def estimate_replica_bytes(config: Config, layout: Layout, first_round: int) -> int:
+def estimate_replica_bytes(config: Config, slicing: Slicing, first_round: int) -> int:
     """Returns the bytes that a replica stores for the rounds from `first_round` to the last."""
     round_count = config.run.rounds + 1 - first_round
-    round_bytes = get_encoded_size(layout.value_count, config.algorithm.download_bits) + layout.buffer_size
+    round_bytes = sum(map(slicing.get_aggregate_size, slicing.indices))
     round_bytes += _RECORD_BYTES_PER_WORKER * config.worker_count + 2 * _FILE_OVERHEAD_BYTES
-    snapshot_bytes = 8 * layout.value_count + layout.buffer_size
-    snapshot_count = math.ceil(round_count / config.run.snapshot_interval)
-    constant_bytes = layout.constant_size if first_round == 0 else 0
+    snapshot_bytes = slicing.get_snapshot_size() - slicing.layout.constant_size
+    snapshot_count = math.ceil(round_count / slicing.manifest.snapshot_interval)
+    constant_bytes = slicing.layout.constant_size if first_round == 0 else 0
     return round_count * round_bytes + snapshot_count * snapshot_bytes + constant_bytes
 
 
-def check_disks(config: Config, layout: Layout, statuses: Mapping[str, ReplicaStatus]) -> Iterator[Finding]:
+def count_storable_rounds(config: Config, slicing: Slicing, statuses: Mapping[str, ReplicaStatus]) -> int:
+    """Returns the most rounds of a new run that `check_disks` would pass."""
+    replica_counts = Counter(config.servers[name].host for name in statuses)
+    free_bytes = min(status.free_bytes / replica_counts[config.servers[name].host] for name, status in statuses.items())
+
+    def estimate_bytes(round_count: int) -> float:
+        document = replace(config.document, run=replace(config.run, rounds=round_count))
+        return _DISK_MARGIN * estimate_replica_bytes(Config(document, config.path), slicing, first_round=0)
+
+    return bisect.bisect(range(1, _MAX_ROUND_COUNT + 1), free_bytes, key=estimate_bytes)
+
+
+def check_disks(config: Config, slicing: Slicing, statuses: Mapping[str, ReplicaStatus]) -> Iterator[Finding]:
     """Compares each replica host's free space with what its replicas will store."""
     required_bytes: Counter[str] = Counter()
     free_bytes = {}
     for name, status in statuses.items():
         host = config.servers[name].host
         first_round = status.head.commit.schedule_round + 1 if status.head else 0
-        required_bytes[host] += estimate_replica_bytes(config, layout, first_round)
+        required_bytes[host] += estimate_replica_bytes(config, slicing, first_round)
         free_bytes[host] = status.free_bytes
         if status.problem:
             yield Finding("warning", "replica", f"{name}: {status.problem}")
@@ -184,25 +226,37 @@ def _check_hosts(config: Config, health: ServerHealth) -> Iterator[Finding]:
             yield Finding("ok", "reachability", f"{label}: every server answers")
 
 
-async def _check_links(config: Config, health: ServerHealth, layout: Layout) -> list[Finding]:
-    """Measures between one aggregator of each site or, if there is only one site, between its first hosts."""
+async def _check_links(
+    config: Config, health: ServerHealth, slicing: Slicing
+) -> tuple[list[Finding], list[LinkMeasurement]]:
+    """Measures between one aggregator of each site or, if there is only one site, between its first hosts.
+
+    Also returns the measurements between sites.
+    """
     aggregators = [server for server in config.get_servers("aggregator") if server.name not in health.problems]
     endpoints = list({server.site: server for server in aggregators}.values())
     if len(endpoints) == 1:
         endpoints = list({server.host: server for server in aggregators}.values())[:_MAX_PROBED_HOST_COUNT]
     transport = Transport(config, OPERATOR)
+    site_links = []
 
     async def check_link(source: ServerSpec, target: ServerSpec) -> Finding:
         label = f"{source.host} (site {source.site}) to {target.host} (site {target.site})"
         try:
-            rate = await transport.call(source.name, routes.MEASURE, target.name, idle_seconds=120)
+            link = await transport.call(source.name, routes.MEASURE, target.name, idle_seconds=MEASURE_IDLE_SECONDS)
         except PullPushError as error:
             return Finding("error", "link", f"{label}: {error}")
-        seconds = get_encoded_size(layout.value_count, config.algorithm.download_bits) / rate
-        message = f"{label}: {8 * rate / 1e6:,.0f} Mbit/s, or {seconds:,.1f} s for a round's aggregate"
+        if source.site != target.site:
+            site_links.append(link)
+        seconds = sum(map(slicing.get_aggregate_size, slicing.indices)) / link.bytes_per_second
+        message = (
+            f"{label}: {8 * link.bytes_per_second / 1e6:,.0f} Mbit/s, or {seconds:,.1f} s for a round's aggregate; "
+            f"round trip {1000 * link.round_trip_seconds:,.0f} ms"
+        )
         return Finding("warning" if seconds > _SLOW_LINK_SECONDS else "ok", "link", message)
 
     try:
-        return [await check_link(source, target) for source, target in itertools.combinations(endpoints, 2)]
+        findings = [await check_link(source, target) for source, target in itertools.combinations(endpoints, 2)]
     finally:
         await transport.close()
+    return findings, site_links

@@ -46,7 +46,7 @@ def build_command(config: Config, member: ServerSpec) -> list[str]:
         f"--initial-advertise-peer-urls={get_peer_url(member)}",
         *(f"--{prefix}{flag}" for prefix in ("", "peer-") for flag in tls),
         "--heartbeat-interval=100",
-        "--election-timeout=1000",
+        "--election-timeout=600",  # Losing the leader's host needs an election, since etcd's leader is moved there.
         "--pre-vote",
         "--auto-compaction-mode=revision",
         "--auto-compaction-retention=1000",

@@ -9,7 +9,6 @@ Usage: python -m pullpush.launcher.etcd.member CLUSTER_FILE MEMBER_NAME
 import contextlib
 import errno
 import secrets
-import shutil
 import subprocess
 import sys
 import time
@@ -29,6 +28,7 @@ from pullpush.launcher.etcd.command import (
     read_etcd_version,
 )
 from pullpush.launcher.etcd.directory import EtcdDirectory
+from pullpush.launcher.etcd.disk_space import is_space_lacking, wait_for_space
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.monitor import (
     HEALTHY_POLL_SECONDS,
@@ -39,24 +39,22 @@ from pullpush.launcher.etcd.monitor import (
     list_peers,
 )
 from pullpush.launcher.etcd.rendezvous import (
+    RendezvousServer,
     WaitingState,
     choose_resuming_members,
     compute_cluster_token,
     read_waiting_states,
     send_start,
-    serve_waiting_state,
 )
 from pullpush.launcher.etcd.start_condition import (
     check_members_agree,
     check_replicas_agree,
-    is_resumed,
     read_replica_view,
 )
 from pullpush.logs import log_event
 from pullpush.transport.credentials import Identity
 from pullpush.transport.sockets import create_listener
 
-MIN_FREE_BYTES = 256 * 2**20
 _PORT_TIMEOUT_SECONDS = 10.0
 
 
@@ -106,7 +104,14 @@ class EtcdMember:
             self._check_resources()
             version_flags = get_version_flags(read_etcd_version())
             is_resumable = self._directory.has_data and not self._directory.is_provisional and not is_disk_unusable
-            start = self._wait_for_start(is_resumable)
+            try:
+                start = self._wait_for_start(is_resumable)
+            except OSError as error:
+                if not files.is_disk_full(error):
+                    raise
+                self._log_change(f"cannot write to {self._directory.path}: {error.strerror}")
+                time.sleep(HEALTHY_POLL_SECONDS)
+                continue
             command = [*build_command(self.config, self.spec), *version_flags, *start.flags]
             monitor = EtcdMonitor(self.config, self.spec, self._gateway, self._directory, is_learner=start.is_learner)
             with subprocess.Popen(command, env=build_environment()) as process:
@@ -117,6 +122,8 @@ class EtcdMember:
             is_disk_unusable = monitor.is_disk_unusable
             if stop_reason:
                 self._log_change(f"stopped etcd: {stop_reason}")
+            elif is_space_lacking(self._directory.path):
+                self._log_change(f"etcd exited with code {process.returncode} on a full disk")
             elif process.returncode < 0 or not (self._directory.has_data or self._find_quorum_peer()):
                 return abs(process.returncode)
             else:
@@ -131,16 +138,15 @@ class EtcdMember:
             log_event(message, server=self.spec.name)
 
     def _check_resources(self) -> None:
-        """Checks for the causes of a failed start that a new data directory would not fix."""
+        """Checks for the causes of a failed start that a new data directory would not fix, and waits for space."""
         parent_directory = self._directory.path.parent
         try:
-            files.create_directory(parent_directory)
             for address in get_listen_addresses(self.spec):
                 _wait_for_free_port(*address)
+            wait_for_space(self.config, self.spec, parent_directory)
+            files.create_directory(parent_directory)
         except OSError as error:
             raise ConfigError(f"{self.spec.name} cannot start on {self.spec.host}: {error}") from None
-        if shutil.disk_usage(parent_directory).free < MIN_FREE_BYTES:
-            raise UnavailableError(f"{parent_directory} has under {MIN_FREE_BYTES >> 20} MiB free for etcd")
 
     def _wait_for_start(self, is_resumable: bool) -> _StartOptions:
         while True:
@@ -167,7 +173,7 @@ class EtcdMember:
     def _wait_for_peers(self, state: WaitingState) -> _StartOptions | None:
         """Returns how to join a quorum or to start with all members, or None once a reset is requested."""
         delay_seconds = POLL_SECONDS
-        with serve_waiting_state(self.config, self.spec, state) as server:
+        with RendezvousServer(self.config, self.spec, state).serve_in_thread() as server:
             while not self._directory.reset_path.exists():
                 with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
                     self.config = Config.load(self.config.path)
@@ -191,11 +197,11 @@ class EtcdMember:
         members = self.config.get_servers("etcd")
         states = read_waiting_states(self._gateway, members)
         view = read_replica_view(self.config, self.spec)
-        if not is_resumed(view):
+        if not view.is_resumed:
             check_replicas_agree(view)
         check_members_agree(view, self.config)
         view.check_address(self.spec)
-        if is_resumed(view):
+        if view.is_resumed:
             return self._reset_if_first(states)
         if unresponsive_names := [member.name for member in members if member.name not in states]:
             raise UnavailableError(

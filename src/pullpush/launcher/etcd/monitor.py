@@ -10,7 +10,7 @@ from pullpush.launcher.etcd.command import get_peer_url
 from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.rendezvous import read_waiting_states
-from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
+from pullpush.launcher.etcd.start_condition import check_replicas_agree, read_replica_view
 from pullpush.logs import log_event
 
 POLL_SECONDS = 0.1
@@ -102,14 +102,15 @@ class EtcdMonitor:
         if len(states) < len(peers):
             self._stalled_at = None
             is_starting = not self._has_voted and now < self._started_at + QUORUM_TIMEOUT_SECONDS
-            return not is_starting and is_resumed(read_replica_view(self._config, self._member))
+            return not is_starting and read_replica_view(self._config, self._member).is_resumed
         self._stalled_at = self._stalled_at or now
         is_timed_out = now > self._stalled_at + QUORUM_TIMEOUT_SECONDS
         waiting_count = len([state for state in states.values() if state is not None])
         is_majority_waiting = waiting_count >= self._config.get_required_count("etcd")
         if not is_timed_out and not (is_majority_waiting and now > self._started_at + START_SKEW_SECONDS):
             return False
-        if not is_resumed(view := read_replica_view(self._config, self._member)):
+        view = read_replica_view(self._config, self._member)
+        if not view.is_resumed:
             check_replicas_agree(view)
         self.is_disk_unusable = not self._has_voted and not is_majority_waiting
         return True

@@ -5,11 +5,9 @@ waiting sends them the set of states, from which each derives the same plan.
 """
 
 import contextlib
-import http.server
 import secrets
-import socketserver
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 
@@ -19,13 +17,11 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.files import compute_hash
 from pullpush.launcher.etcd.command import get_listen_addresses
-from pullpush.launcher.etcd.gateway import TIMEOUT_SECONDS, EtcdGateway
-from pullpush.transport.credentials import Identity, create_tls_context
-from pullpush.transport.sockets import create_listener
+from pullpush.launcher.etcd.gateway import EtcdGateway
+from pullpush.launcher.etcd.tls_server import JsonHandler, TlsServer
 
 _STATE_PATH = "/pullpush/state"
 _START_PATH = "/pullpush/start"
-_SHUTDOWN_POLL_SECONDS = 0.02
 
 
 class WaitingState(msgspec.Struct, frozen=True):
@@ -79,42 +75,23 @@ def _call_concurrently(function: Callable[[ServerSpec], None], members: Sequence
         list(pool.map(function, members))
 
 
-class _RequestHandler(http.server.BaseHTTPRequestHandler):
+class _RequestHandler(JsonHandler):
     server: "RendezvousServer"
-    timeout = TIMEOUT_SECONDS
-
-    def handle(self) -> None:
-        with contextlib.suppress(OSError):  # A failed TLS handshake, or a closed connection.
-            super().handle()
 
     def do_POST(self) -> None:
         if self.path not in (_STATE_PATH, _START_PATH):  # Raft traffic from a member that runs etcd.
             self.send_error(HTTPStatus.SERVICE_UNAVAILABLE)
             return
         if self.path == _START_PATH:
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            self.server.accept_start(msgspec.json.decode(body, type=dict[str, WaitingState]))
-        reply = msgspec.json.encode(self.server.state)
-        self.send_response(HTTPStatus.OK)
-        self.send_header("Content-Length", str(len(reply)))
-        self.end_headers()
-        self.wfile.write(reply)
-
-    def log_message(self, format: str, *args: object) -> None:
-        """Logs nothing, since the other members poll."""
+            self.server.accept_start(msgspec.json.decode(self.read_body(), type=dict[str, WaitingState]))
+        self.send_json(HTTPStatus.OK, self.server.state)
 
 
-class RendezvousServer(socketserver.ThreadingTCPServer):
-    """Serves one member's `state` on its peer port, to holders of a certificate of etcd's authority."""
-
-    daemon_threads = True
+class RendezvousServer(TlsServer):
+    """Serves one member's `state` on its peer port."""
 
     def __init__(self, config: Config, member: ServerSpec, state: WaitingState) -> None:
-        address = get_listen_addresses(member)[1]
-        super().__init__(address, _RequestHandler, bind_and_activate=False)
-        self.socket.close()
-        context = create_tls_context(config, Identity("etcd", member.name), is_server=True)
-        self.socket = context.wrap_socket(create_listener(*address), server_side=True, do_handshake_on_connect=False)
+        super().__init__(config, member, get_listen_addresses(member)[1], _RequestHandler)
         self.state = state
         self._name = member.name
         self._start_states: dict[str, WaitingState] = {}
@@ -131,14 +108,3 @@ class RendezvousServer(socketserver.ThreadingTCPServer):
         """Returns the states that `accept_start` accepted, or an empty dict after the timeout."""
         self._is_started.wait(timeout_seconds)
         return self._start_states
-
-
-@contextlib.contextmanager
-def serve_waiting_state(config: Config, member: ServerSpec, state: WaitingState) -> Iterator[RendezvousServer]:
-    """Runs a server in a thread. The peer port is free again after the `with` block."""
-    with RendezvousServer(config, member, state) as server:
-        threading.Thread(target=server.serve_forever, args=(_SHUTDOWN_POLL_SECONDS,), daemon=True).start()
-        try:
-            yield server
-        finally:
-            server.shutdown()

@@ -18,6 +18,8 @@ def check_replicas_agree(view: ReplicaView) -> None:
     """
     if absent_names := view.list_absent():
         raise UnavailableError(f"no answer from {', '.join(absent_names)}; {view.describe_remedy()}")
+    if view.is_disputed:
+        raise UnavailableError(view.describe_dispute())
     names = sorted(name for name in view.replica_sets.names if not view.statuses[name].is_diverged)
     if not view.replica_sets.has_majority(names):
         raise UnavailableError(f"no majority of the replicas can become ready: {view.describe_unready()}")
@@ -46,11 +48,6 @@ def check_members_agree(view: ReplicaView, config: Config) -> None:
     ]
     if not view.replica_sets.has_majority(agreeing):
         raise UnavailableError(f"no majority of the replicas' cluster files lists the etcd members of {config.path}")
-
-
-def is_resumed(view: ReplicaView) -> bool:
-    """Returns whether the operator has told a majority of the replicas to go on without the others."""
-    return view.has_majority(lambda status: status.is_resumed)
 
 
 def read_replica_view(config: Config, member: ServerSpec) -> ReplicaView:

@@ -11,21 +11,21 @@ from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.files import compute_hash
 from pullpush.inspection.console import print_message
 from pullpush.launcher.local.launch_record import LaunchRecord
-from pullpush.launcher.local.local_cluster import has_stored_final_round
+from pullpush.launcher.local.stored_heads import has_stored_final_round
 
-_RUNS_DIRECTORY = Path("runs")
+RUNS_DIRECTORY = Path("runs")
 
 
 def select_default_directory(command_name: str, options: Mapping[str, Any], finish_by: str | None) -> Path:
     """Returns the directory of the newest run with these options, or the next one if that run has ended."""
     name = f"{command_name}-{compute_hash(msgspec.json.encode(options, order='sorted'))[:8]}"
-    suffixes = [path.name.removeprefix(f"{name}-") for path in _RUNS_DIRECTORY.glob(f"{name}-*")]
+    suffixes = [path.name.removeprefix(f"{name}-") for path in RUNS_DIRECTORY.glob(f"{name}-*")]
     number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=1)
-    directory = _RUNS_DIRECTORY / (name if number == 1 else f"{name}-{number}")
+    directory = RUNS_DIRECTORY / (name if number == 1 else f"{name}-{number}")
     if not _has_ended(directory, finish_by):
         return directory
     print_message(f"The run in {directory} has ended, so this is a new run; --output-directory reopens that one")
-    return _RUNS_DIRECTORY / f"{name}-{number + 1}"
+    return RUNS_DIRECTORY / f"{name}-{number + 1}"
 
 
 def _has_ended(directory: Path, finish_by: str | None) -> bool:

@@ -1,6 +1,5 @@
 """All servers of a run as processes on this machine, bound to loopback."""
 
-import contextlib
 import math
 import string
 import time
@@ -12,12 +11,12 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
-from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
+from pullpush.launcher.overrides import Overrides, apply_overrides
 from pullpush.launcher.processes import stop_processes
 from pullpush.launcher.topology import create_server_process, plan_servers
-from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.sockets import is_listening
 
@@ -40,23 +39,6 @@ def plan_worker_groups(
         )
         for site, first, end in zip(SITE_NAMES, bounds, bounds[1:], strict=False)
     )
-
-
-def list_replica_stores(config: Config) -> list[Store]:
-    """Returns the directories of a local run's replicas."""
-    return [Store(config.get_data_directory(server.name)) for server in config.get_servers("replica")]
-
-
-def has_stored_final_round(config: Config) -> bool:
-    """Returns whether a majority of a local run's replicas hold the final record."""
-    stores = list_replica_stores(config)
-    last_round = max(store.find_last_round() for store in stores)
-    final_records = []
-    for store in stores:
-        with contextlib.suppress(IntegrityError):
-            if (record := store.read_record(last_round)).commit.is_final:
-                final_records.append(record)
-    return len(final_records) >= config.replica_majority
 
 
 class LocalCluster:
@@ -86,6 +68,7 @@ class LocalCluster:
         aggregators_per_site: int = 1,
         shard_sizes: Sequence[float] | None = None,
         sketch_seed: int | None = None,
+        overrides: Overrides | None = None,
     ) -> Self:
         """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
         ports = PortReservations()
@@ -93,7 +76,12 @@ class LocalCluster:
         site_hosts = {group.site: [LOOPBACK] * aggregators_per_site for group in workers}
         servers = plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())
         document = ClusterFile(run=run, algorithm=algorithm or AlgorithmSettings(), servers=servers, workers=workers)
+        document = apply_overrides(document, overrides or {})
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
+        for field in ("data_directory", "initial_model"):
+            path = cluster.config.resolve_path(getattr(document.run, field))
+            if getattr(document.run, field) != getattr(run, field) and path.exists():
+                raise ConfigError(f"--set run.{field}: {path} exists, and a new run would write to it")
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
         return cluster

@@ -17,11 +17,21 @@ from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.overrides import Overrides, apply_overrides
+
+_CHANGEABLE_KEYS = (
+    "gate.",
+    "run.quorum",
+    "run.finish_by",
+    "run.deadline_seconds",
+    "run.min_local_steps",
+    "run.step_timeout_seconds",
+)
 
 
 @dataclass(frozen=True, kw_only=True)
 class LocalOptions:
-    """The options of `demo` and `run`. Only `quorum` and `finish_by` may change when a run is resumed."""
+    """The options of `demo` and `run`. Only `quorum`, `finish_by` and _CHANGEABLE_KEYS may change on resumption."""
 
     command_name: str
     worker_count: int
@@ -35,13 +45,19 @@ class LocalOptions:
     """The options that only this command has."""
     quorum: int | None
     finish_by: str | None
+    overrides: Overrides
     use_etcd: bool | None
     output_directory: Path | None
 
     @property
     def fixed_options(self) -> dict[str, Any]:
         """The options that define the run, by their names on the command line."""
-        return self.workload | {
+        settings = {
+            f"--set {key}": text for key, text in self.overrides.items() if not key.startswith(_CHANGEABLE_KEYS)
+        }
+        return {
+            **self.workload,
+            **settings,
             "--workers": self.worker_count,
             "--sites": self.site_count,
             "--rounds": self.rounds,
@@ -73,17 +89,20 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
         algorithm=AlgorithmSettings(rule=options.rule),
         use_etcd=bool(shutil.which("etcd")) if options.use_etcd is None else options.use_etcd,
         shard_sizes=shard_sizes,
+        overrides=options.overrides,
     )
 
 
 def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -> Config:
-    """Writes a changed `quorum` or `finish_by` to the cluster file of a run that resumes."""
+    """Writes the options that may change to the cluster file of a run that resumes."""
     has_etcd = bool(config.get_servers("etcd"))
     if options.use_etcd not in (None, has_etcd):
         raise ConfigError(f"the run in {options.directory} started with {'--etcd' if has_etcd else '--no-etcd'}")
     finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
     run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
-    if run != config.run:
-        config = Config(replace(config.document, run=run), config.path)
+    changes = {key: text for key, text in options.overrides.items() if key.startswith(_CHANGEABLE_KEYS)}
+    document = apply_overrides(replace(config.document, run=run), changes)
+    if document != config.document:
+        config = Config(document, config.path)
         config.document.save(config.path)
     return config

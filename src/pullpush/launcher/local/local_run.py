@@ -3,7 +3,7 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,15 +14,22 @@ from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
+from pullpush.inspection.promotion import wait_for_verdict
+from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
+from pullpush.launcher.evaluator_process import EvaluatorProcess
+from pullpush.launcher.hang_detector import HangDetector
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
-from pullpush.launcher.local.local_cluster import LocalCluster, has_stored_final_round, list_replica_stores
+from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
+from pullpush.launcher.local.stored_heads import find_stored_head, has_stored_final_round
 from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
+from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
+from pullpush.storage.provenance import record_provenance
 
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
@@ -66,19 +73,29 @@ class LocalRun:
                 write_initial_model(cluster.config)
                 yield cls(cluster, record)
 
-    def execute(self, workers: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
+    def execute(
+        self,
+        workers: Sequence[ManagedProcess],
+        extra_summary_fields: dict[str, Any],
+        evaluator_command: Sequence[str] = (),
+    ) -> dict[str, Any]:
         """Runs until the last round or `finish_by`, writes the output files and returns the summary.
 
         `workers` is one process per worker, or a single one that runs them all.
         """
         if not self._prepare_training():
             workers = []
+        # A process that runs several workers has no single progress to watch.
+        watched = workers if len(workers) == self.config.worker_count else []
+        data_directory = self.config.resolve_path(self.config.run.data_directory)
+        hang_detector = HangDetector(watched, data_directory, print_message, self.config.run.step_timeout_seconds)
         try:
             self.cluster.start(wait=False)
             for process in workers:
                 process.collect_config_errors(self.cluster.log_directory)
                 process.start()
-            return self._supervise(workers, extra_summary_fields)
+            with EvaluatorProcess(self.config, evaluator_command) as evaluator:
+                return self._supervise(workers, hang_detector, evaluator, extra_summary_fields)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config.path, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
@@ -98,17 +115,24 @@ class LocalRun:
         advice = "for a new one, choose another --output-directory"
         if (warm_start := self._record.options["--initial-model"]) in changed_paths:
             raise ConfigError(f"this run started from an earlier version of {warm_start}; {advice}")
-        if (last_round := max(store.find_last_round() for store in list_replica_stores(self.config))) >= 0:
-            print_message(f"Resuming the run in {self.config.path.parent} after round {last_round}")
+        if head := find_stored_head(self.config):
+            print_message(f"Resuming the run in {self.config.path.parent} after round {head.round}")
         if has_stored_final_round(self.config):
             if changed_paths:
                 raise ConfigError(f"this run finished with an earlier version of {changed_paths[0]}; {advice}")
             print_message(f"This run finished earlier; {advice}")
             return False
         replace(self._record, input_hashes=self._record.input_hashes | input_hashes).save(self.config.path.parent)
+        record_provenance(self.config.path.parent, self._record.options.get("command", ["pullpush", "demo"]))
         return True
 
-    def _supervise(self, processes: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
+    def _supervise(
+        self,
+        processes: Sequence[ManagedProcess],
+        hang_detector: HangDetector,
+        evaluator: EvaluatorProcess,
+        extra_summary_fields: dict[str, Any],
+    ) -> dict[str, Any]:
         processes_by_name = {process.name: process for process in processes}
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
@@ -120,26 +144,35 @@ class LocalRun:
             on_failure=lambda name: processes_by_name[name].check_config_error(),
         )
 
+        def poll_after_final_round() -> bool:
+            servers.poll()
+            hang_detector.poll()
+            workers.poll(restart=False)
+            return evaluator.poll()
+
         def wait_for_workers(timeout_seconds: float) -> None:
             deadline = time.monotonic() + timeout_seconds
             while not workers.is_finished and time.monotonic() < deadline:
                 monitor.poll()
-                servers.poll()
-                workers.poll(restart=False)
+                poll_after_final_round()
 
-        with RunMonitor(self.config) as monitor:
+        with RunMonitor(self.config, is_local=True) as monitor:
             while not monitor.is_final and not monitor.is_overdue:
                 if monitor.poll():
                     servers.reset_failure_counts()
                     workers.reset_failure_counts()
                 servers.poll()
+                hang_detector.poll()
                 workers.poll()
-                self._check_servers(servers)
+                evaluator.poll()
+                check_servers(self.config, servers.get_crash_loops())
                 if processes and not monitor.is_final:
                     self._check_workers(workers, len(processes))
             if monitor.is_final:
-                wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
+                wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings
             with Client(self.config.path) as client:
+                files = RunFiles.locate(self.config.path)
+                wait_for_verdict(client, files, print_message, poll_after_final_round)
                 wall_seconds = client.get_head().committed_at - self._record.started_at
                 summary = write_run_outputs(
                     client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
@@ -147,14 +180,6 @@ class LocalRun:
             if monitor.is_final:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
-
-    def _check_servers(self, servers: Supervisor) -> None:
-        crash_loops = servers.get_crash_loops()
-        for role in {self.config.servers[name].role for name in crash_loops}:
-            names = [server.name for server in self.config.get_servers(role)]
-            failures = [crash_loops[name] for name in names if name in crash_loops]
-            if len(names) - len(failures) < self.config.get_required_count(role):
-                raise create_crash_loop_error(failures)
 
     def _check_workers(self, workers: Supervisor, process_count: int) -> None:
         crash_loops = workers.get_crash_loops()
@@ -170,6 +195,19 @@ class LocalRun:
                     f"{len(finished)} of {process_count} workers exited before the run ended, so the quorum of "
                     f"{self.config.quorum} cannot be reached; the script must loop until `iterate` ends"
                 )
+
+
+def check_servers(config: Config, crash_loops: Mapping[str, str]) -> None:
+    """Raises CrashLoopError if no round can commit without the servers in `crash_loops`."""
+    for role in {config.servers[name].role for name in crash_loops}:
+        names = [server.name for server in config.get_servers(role)]
+        healthy_names = [name for name in names if name not in crash_loops]
+        if role == "replica":
+            can_commit = ReplicaSets.from_record(find_stored_head(config), config).has_majority(healthy_names)
+        else:
+            can_commit = len(healthy_names) >= config.get_required_count(role)
+        if not can_commit:
+            raise create_crash_loop_error([crash_loops[name] for name in names if name in crash_loops])
 
 
 def _check_unused(directory: Path, has_failed_start: bool) -> None:

@@ -1,6 +1,6 @@
 """`pullpush run`: a local run whose workers are copies of the user's training command."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from pullpush.config import Config
@@ -10,15 +10,21 @@ from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.topology import create_worker_processes
 
 
-def run_script(options: LocalOptions, command: Sequence[str]) -> dict[str, Any]:
+def run_script(
+    options: LocalOptions,
+    command: Sequence[str],
+    evaluator_command: Sequence[str] = (),
+    extra_environment: Mapping[str, str] | None = None,
+) -> dict[str, Any]:
     """Runs or resumes the run, and returns its summary."""
-    environment = {"PULLPUSH_SEED": str(options.seed)}
+    environment = {"PULLPUSH_SEED": str(options.seed), **(extra_environment or {})}
 
     def capture_initial_model(config: Config) -> None:
         write_initial_model(config, command, options.warm_start, environment)
 
     with LocalRun.open(options, capture_initial_model) as run:
-        processes = create_worker_processes(run.config, range(options.worker_count), command, run.cluster.log_directory)
+        indices = range(run.config.worker_count)
+        processes = create_worker_processes(run.config, indices, command, run.cluster.log_directory)
         for process in processes:
             process.environment |= environment
-        return run.execute(processes, {})
+        return run.execute(processes, {}, evaluator_command)

@@ -10,8 +10,9 @@ from pullpush.errors import RefusedError
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import Array
 
-MAX_SUMMARY_ROWS = 64
-"""The median is exact up to this many workers. Beyond it, the sites send about this many order statistics in all."""
+MAX_EXACT_WORKER_COUNT = 64
+SUMMARY_ROW_COUNT = 32
+"""Beyond MAX_EXACT_WORKER_COUNT, the sites send about this many order statistics in all."""
 _SEGMENT_BYTES = 2**14
 
 
@@ -49,8 +50,8 @@ class BufferChannel(Channel):
 
 def _get_summary_ranks(contributor_count: int) -> slice:
     """Returns the middle rank of every `stride` ranks, so that each order statistic stands for `stride` workers."""
-    stride = math.ceil(contributor_count / MAX_SUMMARY_ROWS)
-    return slice((stride - 1) // 2, None, stride)
+    stride = 1 if contributor_count <= MAX_EXACT_WORKER_COUNT else math.ceil(contributor_count / SUMMARY_ROW_COUNT)
+    return slice(stride // 2, None, stride)  # The upper of two middle ranks offsets the owner's lower median.
 
 
 def _select_ranks(rows: Array, ranks: slice) -> Bytes:

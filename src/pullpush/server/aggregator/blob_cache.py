@@ -6,7 +6,7 @@ import os
 import tempfile
 import time
 import weakref
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -90,6 +90,12 @@ class BlobCache:
         finally:  # A cancelled caller keeps its slot until the download ends, which bounds the downloads per worker.
             await asyncio.wait([download])
         return Stream(blob.size, blob.file.iterate_chunks(blob.offset, blob.offset + blob.size))
+
+    def avoid_hosts(self, hosts: Set[str]) -> None:
+        """Reads from the replicas on `hosts` last, since a silent one would hold a read for READ_IDLE_SECONDS."""
+        for replica in self._transport.config.get_servers("replica"):
+            if replica.host in hosts:
+                self._replicas.record_failure(replica.name)
 
     def clear_if_idle(self) -> None:
         """Frees the file if no blob was requested for IDLE_SECONDS and none is being downloaded."""

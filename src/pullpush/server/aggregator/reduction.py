@@ -1,6 +1,11 @@
-"""An aggregator's arithmetic for one slice of one attempt. Results depend only on the plan and the payloads."""
+"""An aggregator's arithmetic for one slice of one attempt.
+
+Results depend only on the plan, the payloads and the parent round's residuals.
+"""
 
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
@@ -8,18 +13,25 @@ from pullpush.algorithm.codec import (
     SEGMENT_BLOCKS,
     Encoded,
     compute_weighted_sum,
-    encode,
     get_encoded_size,
     list_segments,
 )
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, create_aligned_array
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.settings import ResolvedSettings
+from pullpush.algorithm.sum_encoding import encode_sum, get_site_sum_bits
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.messages import ReducePlan
 from pullpush.storage.model_state import Slicing
 
 _COORDINATE_CHUNK_BLOCKS = 32
+
+
+class Residuals(NamedTuple):
+    """An aggregator's quantization errors in one slice, by segment. A missing one is zero."""
+
+    of_parent: Mapping[int, Bytes]
+    of_attempt: dict[int, Bytes]
 
 
 class Reduction(ABC):
@@ -32,7 +44,7 @@ class Reduction(ABC):
     segment_sizes: list[int]
     """The bytes in each segment of the aggregate."""
     site_sum_size: int
-    """The bytes that the receiver of `plan` gives the owner."""
+    """The bytes that the receiver of `plan` sends to the owner, unless it is the owner."""
     summing_sources: list[str]
     """The sources whose site sums the owner needs, in summation order."""
     measures_links: bool
@@ -56,12 +68,16 @@ class Reduction(ABC):
 
 
 def create_reduction(
-    settings: AlgorithmSettings, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]
+    settings: ResolvedSettings,
+    slicing: Slicing,
+    plan: ReducePlan,
+    payloads: list[Bytes],
+    residuals: Residuals | None = None,
 ) -> Reduction:
     """Returns the reduction of `payloads`, which `plan.tokens` name."""
     if channel := slicing.get_channel(plan.slice_index):
         return ChannelReduction(channel, plan, payloads)
-    return ParameterReduction(settings, slicing, plan, payloads)
+    return ParameterReduction(settings, slicing, plan, payloads, residuals or Residuals({}, {}))
 
 
 class ChannelReduction(Reduction):
@@ -98,40 +114,57 @@ class ParameterReduction(Reduction):
 
     measures_links = True
 
-    def __init__(self, settings: AlgorithmSettings, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]) -> None:
+    def __init__(
+        self,
+        settings: ResolvedSettings,
+        slicing: Slicing,
+        plan: ReducePlan,
+        payloads: list[Bytes],
+        residuals: Residuals,
+    ) -> None:
         self.plan = plan
         self._settings = settings
+        self._residuals = residuals
         self._rule = create_rule(settings)
         self._slicing = slicing
         self._payloads = payloads
         self._segments = list_segments(slicing.get_value_count(plan.slice_index))
-        self.segment_sizes = self._list_sizes(settings.download_bits)
+        self.segment_sizes = [
+            get_encoded_size(_count_values(blocks), settings.download_bits) for blocks in self._segments
+        ]
         self.summing_sources = [] if self._rule.is_coordinate_wise else plan.sources
         self.site_sum_size = 0
         if plan.tokens and not self._rule.is_coordinate_wise:
-            self.site_sum_size = slicing.get_payload_size(plan.slice_index, settings.site_sum_bits)
+            self.site_sum_size = sum(self.segment_sizes)
 
     def split_site_sum(self, size: int) -> list[int]:
-        return self._list_sizes(self._settings.site_sum_bits) if size else []
+        return self.segment_sizes if size else []
 
     def sum_segment(self, name: str, index: int) -> Bytes:
         blocks = self._segments[index]
         tensors = self._slicing.layout.block_tensors[self._slicing.block_ranges[self.plan.slice_index]]
         tensor_weights = np.frombuffer(self.plan.weights, np.float32).reshape(len(self._payloads), -1)
         weights = tensor_weights.take(tensors[blocks] - tensors[0], axis=1)
-        total = np.empty(_count_values(blocks), np.float32)
+        total = create_aligned_array(_count_values(blocks))
         compute_weighted_sum(self._payloads, self._settings.upload_bits, weights, total, blocks.start)
-        return self._encode_segment(total, blocks, self._settings.site_sum_bits, 1 + self.plan.sources.index(name))
+        bits = get_site_sum_bits(self._settings.download_bits, is_owner=name == self.plan.owner)
+        if bits == 32:
+            return total.view(np.uint8)
+        return self._encode_segment(total, index, 1 + self.plan.sources.index(name))
 
     def combine_segment(self, index: int, site_segments: list[Bytes]) -> Bytes:
         blocks = self._segments[index]
-        total = np.empty(_count_values(blocks), np.float32)
+        total = create_aligned_array(_count_values(blocks))
         if self._rule.is_coordinate_wise:
             self._combine_coordinates(blocks, total)
         else:
-            weights = np.ones((len(site_segments), blocks.stop - blocks.start), np.float32)
-            compute_weighted_sum(site_segments, self._settings.site_sum_bits, weights, total)
-        return self._encode_segment(total, blocks, self._settings.download_bits, 0)
+            quantized = [segment for segment in site_segments if len(segment) != total.nbytes]
+            weights = np.ones((len(quantized), blocks.stop - blocks.start), np.float32)
+            compute_weighted_sum(quantized, self._settings.download_bits, weights, total)
+            for segment in site_segments:
+                if len(segment) == total.nbytes:
+                    total += segment.view(np.float32)
+        return self._encode_segment(total, index, 0)
 
     def order_for_storage(self, segments: list[Bytes]) -> list[Bytes]:
         """All scales, then all codes."""
@@ -140,9 +173,6 @@ class ParameterReduction(Reduction):
             for segment, blocks in zip(segments, self._segments, strict=True)
         ]
         return [floats for floats, _ in sections] + [codes for _, codes in sections]
-
-    def _list_sizes(self, bits: int) -> list[int]:
-        return [get_encoded_size(_count_values(blocks), bits) for blocks in self._segments]
 
     def _combine_coordinates(self, blocks: slice, output: Floats) -> None:
         value_count = self._slicing.get_value_count(self.plan.slice_index)
@@ -155,9 +185,12 @@ class ParameterReduction(Reduction):
                 source.decode_blocks(blocks.start + first // BLOCK_SIZE, row)
             target[:] = self._rule.combine_coordinates(rows, self.plan.byzantine_count)
 
-    def _encode_segment(self, values: Floats, blocks: slice, bits: int, stage: int) -> Bytes:
-        seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
-        return encode(values, bits, dither_seed=seed)
+    def _encode_segment(self, values: Floats, index: int, stage: int) -> Bytes:
+        seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * self._segments[index].start
+        encoded = encode_sum(values, self._settings.download_bits, self._residuals.of_parent.get(index), seed)
+        if encoded.residual is not None:
+            self._residuals.of_attempt[index] = encoded.residual
+        return encoded.payload
 
 
 def _count_values(blocks: slice) -> int:

@@ -9,11 +9,13 @@ from aiohttp import WSMsgType, web
 
 from pullpush.concurrency import race, start_task
 from pullpush.config import Config
-from pullpush.errors import ConfigError, UnavailableError
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import (
     AggregatorOrder,
+    Placement,
     ReducePlan,
+    ReduceResult,
 )
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.leader_link import LeaderLink
@@ -22,6 +24,7 @@ from pullpush.server.aggregator.reduction import create_reduction
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.server.aggregator.uploads import Uploads
+from pullpush.server.aggregator.whitening_exchange import WhiteningExchange
 from pullpush.server.aggregator.worker_limits import compute_aggregator_limits
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
@@ -41,8 +44,8 @@ class Aggregator(Service):
         self._state = AggregatorState(name)
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
+        self._whitening = WhiteningExchange(self, self._state)
         self.add_route(routes.LINK, self._handle_link)
-        self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
 
     async def run(self) -> None:
@@ -57,7 +60,10 @@ class Aggregator(Service):
 
         async def receive_orders() -> None:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
-                self._apply_order(link, msgspec.msgpack.decode(message.data, type=AggregatorOrder))
+                order = msgspec.msgpack.decode(message.data, type=AggregatorOrder)
+                self._apply_order(link, order)
+                for plan in order.plans:
+                    start_task(self._report_reduce_result(link, plan))
 
         self._state.links.add(link)
         try:
@@ -72,7 +78,8 @@ class Aggregator(Service):
         state = self._state
         if order.manifest and (state.uploads is None or state.uploads.slicing.manifest != order.manifest):
             order.manifest.check_config(self.config)
-            state.uploads = Uploads(Slicing(order.manifest), self.config.algorithm, self._sketch_seed)
+            settings = order.manifest.get_algorithm(self.config)
+            state.uploads = Uploads(Slicing(order.manifest), settings, self._sketch_seed)
             self.budgets.set_limits(compute_aggregator_limits(state.uploads.slicing, state.uploads.bits))
         assert state.uploads is not None
         previous = link.announcement
@@ -82,27 +89,42 @@ class Aggregator(Service):
         if previous and (previous.head, previous.placement) != (order.announcement.head, order.announcement.placement):
             self._grant_round()
         round_number = order.announcement.head.round + 1
-        is_resumed = state.announcement and order.announcement.generation > state.announcement.generation
+        is_resumed = state.announcement and order.announcement.generation != state.announcement.generation
         if round_number > state.uploads.round or is_resumed:
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
+            self._whitening.finish_round(state.uploads, order.announcement)
             state.uploads.open_round(round_number)
         if round_number == state.uploads.round:
             state.announcement = order.announcement
             self.membership_config.membership = link.membership
             state.uploads.discard(order.discarded_tokens)
+        self._reads.cache.avoid_hosts(self._list_lost_hosts(order.announcement.placement))
         state.changed.notify()
+
+    def _list_lost_hosts(self, placement: Placement) -> set[str]:
+        """Returns the hosts on which the leader reaches no aggregator."""
+        aggregators = self.config.get_servers("aggregator")
+        live_hosts = {server.host for server in aggregators if server.name in placement.incarnations}
+        return {server.host for server in aggregators} - live_hosts if placement.sites else set()
 
     def _grant_round(self) -> None:
         for worker, budget in self.budgets.items():
             if worker not in self._state.revoked:
                 budget.grant_round()
 
-    async def _handle_reduce(self, call: Call, plan: ReducePlan) -> dict[str, float]:
+    async def _report_reduce_result(self, link: LeaderLink, plan: ReducePlan) -> None:
+        try:
+            result = ReduceResult(plan.attempt, plan.slice_index, await self._handle_reduce(plan))
+        except Exception as error:  # Otherwise the leader would wait for the result.
+            if not isinstance(error, PullPushError):
+                _logger.exception("cannot reduce slice %d of attempt %s", plan.slice_index, plan.attempt)
+            result = ReduceResult(plan.attempt, plan.slice_index, error=str(error) or type(error).__name__)
+        link.add_result(result)
+
+    async def _handle_reduce(self, plan: ReducePlan) -> dict[str, float]:
         state = self._state
-        await state.wait_for_order(lambda: state.is_committed(plan.round - 1))
-        if state.uploads is None:
-            raise UnavailableError("no leader has opened a round yet")
+        assert state.uploads is not None
         payloads = state.uploads.get_payloads(plan.round, plan.tokens)
         attempts = {key.attempt for key in state.jobs if key.round == plan.round}
         if attempts and plan.attempt not in attempts:  # Workers prefetch the aggregate of every attempt.
@@ -112,9 +134,11 @@ class Aggregator(Service):
         state.cancel_jobs(earlier[:-1])
         # Memory peaks now. A worker that still needs the previous round gets it through the cache.
         state.cancel_jobs([key for key in state.jobs if key.round < plan.round])
-        reduction = create_reduction(self.config.algorithm, state.uploads.slicing, plan, payloads)
+        job_key = JobKey(plan.round, plan.attempt, plan.slice_index)
+        residuals = state.open_residuals(job_key)
+        reduction = create_reduction(state.uploads.settings, state.uploads.slicing, plan, payloads, residuals)
         job = SliceJob(self.name, self.transport, reduction)
-        state.jobs[JobKey(plan.round, plan.attempt, plan.slice_index)] = job
+        state.jobs[job_key] = job
         state.changed.notify()
         await job.wait_for_aggregate()
         return job.arrival_seconds

@@ -3,12 +3,14 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import Signal
 from pullpush.errors import RefusedError
 from pullpush.protocol.messages import (
     Announcement,
 )
 from pullpush.server.aggregator.leader_link import LeaderLink
+from pullpush.server.aggregator.reduction import Residuals
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.uploads import Uploads
 
@@ -34,6 +36,7 @@ class AggregatorState:
         self.links: set[LeaderLink] = set()
         self.jobs: dict[JobKey, SliceJob] = {}
         self.changed = Signal()
+        self._residuals: dict[JobKey, dict[int, Bytes]] = {}
 
     @property
     def revoked(self) -> frozenset[int]:
@@ -54,6 +57,21 @@ class AggregatorState:
         if key not in self.jobs:
             raise RefusedError("not-found", f"{self._name} has no part in this attempt")
         return self.jobs[key]
+
+    def open_residuals(self, key: JobKey) -> Residuals:
+        """Returns the residuals for a new job of the open round, and drops those that no later job can use.
+
+        Every attempt reads those of the attempt that committed the parent round, so a failed one changes nothing.
+        """
+        assert self.announcement is not None
+        parent_id = self.announcement.head.id
+        self._residuals = {
+            other: segments
+            for other, segments in self._residuals.items()
+            if other in self.jobs or (other.round, other.attempt) == parent_id
+        }
+        self._residuals[key] = {}
+        return Residuals(self._residuals.get(JobKey(*parent_id, key.slice_index), {}), self._residuals[key])
 
     def cancel_jobs(self, keys: list[JobKey]) -> None:
         """Stops and forgets the jobs of `keys`."""

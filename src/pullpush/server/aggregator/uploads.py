@@ -9,15 +9,21 @@ from dataclasses import dataclass
 import numpy as np
 from aiohttp import StreamReader
 
+from pullpush.algorithm.codec import split_payload
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.settings import ResolvedSettings
+from pullpush.algorithm.sketch import encode_sketch
+from pullpush.algorithm.slice_sketcher import SliceSketcher
 from pullpush.errors import RefusedError
 from pullpush.protocol.messages import ContributionHeader, Receipt
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.streams import read_into
 
 MAX_NORM = 1e15
+MIN_SCALE = 1e-18
+"""A smaller scale in an upload is set to zero. Its block's products could be subnormal, which makes the sketch 60 times
+slower and the sum 15 times, so a worker could delay every round."""
 _MAX_INLINE_BYTES = 128 * 1024  # Measuring a smaller payload takes less time than handing it to a thread.
 
 
@@ -34,10 +40,13 @@ class HeldSlice:
 class Uploads:
     """Holds at most one payload, complete or arriving, for each worker and slice."""
 
-    def __init__(self, slicing: Slicing, settings: AlgorithmSettings, sketch_seed: int) -> None:
+    def __init__(self, slicing: Slicing, settings: ResolvedSettings, sketch_seed: int) -> None:
         self.slicing = slicing
+        self.settings = settings
         self.bits = settings.upload_bits
-        self._sketcher = create_rule(settings).create_sketcher(sketch_seed, slicing.layout.block_tensors)
+        self._rule = create_rule(settings)
+        self._sketch_seed = sketch_seed
+        self.sketchers = self._create_sketchers()
         self.round = -1
         self.held: dict[tuple[int, int], HeldSlice] = {}
         self._arriving: dict[tuple[int, int], asyncio.Task[HeldSlice]] = {}
@@ -48,6 +57,10 @@ class Uploads:
 
     def open_round(self, round_number: int) -> None:
         """Drops everything that belongs to the previous round."""
+        if round_number <= self.round:  # The operator resumed the run, so a whitening's first_round is out of order.
+            self.sketchers = self._create_sketchers()
+        for sketcher in self.sketchers:
+            sketcher.open_round(round_number)
         self.round = round_number
         for task in self._arriving.values():
             task.cancel()
@@ -92,6 +105,10 @@ class Uploads:
         self.held[key] = task.result()
         return self.held[key].receipt
 
+    def _create_sketchers(self) -> list[SliceSketcher]:
+        tiles_by_slice = map(self.slicing.layout.list_tiles, self.slicing.block_ranges)
+        return [SliceSketcher(self._rule, self._sketch_seed, tiles, self.bits) for tiles in tiles_by_slice]
+
     async def _read_slice(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> HeldSlice:
         size = self.slicing.get_payload_size(index, self.bits)
         # Slices differ by up to a block. With one capacity for all, a new placement reuses the allocations.
@@ -115,7 +132,10 @@ class Uploads:
         if channel := self.slicing.get_channel(index):
             channel.validate_payload(payload)
             return b"", b""
-        sketch, squared_norms = self._sketcher.measure(payload, self.bits, self.slicing.block_ranges[index])
+        sketcher = self.sketchers[index]
+        scales, _ = split_payload(payload, sketcher.tiles[-1].stop, self.bits)
+        scales[np.abs(scales) < MIN_SCALE] = 0
+        sketch, squared_norms = sketcher.measure(payload)
         if not squared_norms.sum() <= MAX_NORM**2:
             raise RefusedError("non-finite", f"slice {index} holds NaN or infinity, or its norm exceeds {MAX_NORM:g}")
-        return sketch.tobytes(), squared_norms.tobytes()
+        return encode_sketch(sketch), squared_norms.tobytes()

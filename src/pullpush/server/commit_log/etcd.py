@@ -1,6 +1,7 @@
 """The commit log on etcd 3.4 or later, through its JSON gateway."""
 
 import asyncio
+import contextlib
 import itertools
 from base64 import b64decode, b64encode
 from collections.abc import Set
@@ -17,6 +18,7 @@ from pullpush.transport.etcd_client import EtcdClient
 
 _HEDGE_SECONDS = 0.4
 _MAX_ATTEMPT_COUNT = 8
+_TRANSFER_TIMEOUT_SECONDS = 5.0
 
 
 def _encode_base64(value: str | bytes) -> str:
@@ -139,6 +141,23 @@ class EtcdLog(CommitLog):
         if reply.get("succeeded"):
             return True
         return any(entry["value"] == head_id for entry in reply["responses"][0]["response_range"].get("kvs", []))
+
+    async def move_leader(self) -> None:
+        """A write takes one round trip between sites from the site of etcd's leader, and two from any other."""
+        members = self._transport.config.get_servers("etcd")
+        nearby = next((member for member in members if member.site == self._site), None)
+        if nearby is None:
+            return
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
+                status = await self._client.call(nearby, "maintenance/status", {})
+                listed = (await self._client.call(nearby, "cluster/member/list", {})).get("members", [])
+                leader_names = [entry.get("name") for entry in listed if entry["ID"] == status.get("leader")]
+                leader = next((member for member in members if member.name in leader_names), None)
+                if leader and leader.site != self._site and not status.get("isLearner"):
+                    request = {"targetID": status["header"]["member_id"]}
+                    await self._client.call(leader, "maintenance/transfer-leadership", request)
+                self._preferred_name = nearby.name
 
     async def read_revoked(self) -> set[int]:
         bounds = {"key": _encode_base64(_REVOKED_PREFIX), "range_end": _encode_base64(_REVOKED_PREFIX + "~")}

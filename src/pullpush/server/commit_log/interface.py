@@ -68,6 +68,9 @@ class CommitLog(ABC):
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
         """Sets the head if `epoch` still leads and the head is `expected`. Returns whether the head is now `record`."""
 
+    async def move_leader(self) -> None:  # noqa: B027 - a log on one host has no leader of its own
+        """Tries to move the log's own leader to this coordinator's site. It changes no content and raises no error."""
+
     @abstractmethod
     async def read_revoked(self) -> set[int]:
         """Returns the revoked workers."""

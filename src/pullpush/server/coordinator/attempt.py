@@ -19,7 +19,8 @@ from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, 
 from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
 from pullpush.server.aggregator.reduction import create_reduction
 from pullpush.server.coordinator.pacing import Pace
-from pullpush.server.coordinator.round_state import Contribution, estimate_deadline
+from pullpush.server.coordinator.round_state import Contribution, compute_deadline_slack, estimate_deadline
+from pullpush.server.coordinator.rule_state import is_state_prepared
 from pullpush.storage.model_state import Slicing
 
 
@@ -62,7 +63,7 @@ class Attempt:
         inputs = RuleInputs(
             workers=workers,
             worker_count=config.worker_count,
-            sketches=np.stack([member.sketch for member in members]),
+            sketches=self._rule.combine_slices(np.stack([member.sketches for member in members])),
             squared_norms=np.stack([member.squared_norms for member in members]),
             shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
@@ -72,7 +73,7 @@ class Attempt:
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
-        self._rule_state_bytes = self.rule_result.state.tobytes()
+        self._rule_state_bytes = self.rule_result.state.tobytes() if is_state_prepared(config.worker_count) else None
         self._coefficients = slicing.outer_optimizer.compute_coefficients(
             slicing.manifest.get_algorithm(config), pace.schedule_round, config.run.rounds
         )
@@ -81,7 +82,7 @@ class Attempt:
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
         """The order for every aggregator that sums, owns or serves a slice."""
         orders = []
-        for index in self._slicing.indices:
+        for index in reversed(self._slicing.indices):  # The channels first, since their site sums are the largest.
             owner = self.placement.owners[index]
             locations = [self.sealed[worker].locations[index] for worker in self.contributors]
             sources = sorted({name for name, _ in locations})
@@ -119,6 +120,7 @@ class Attempt:
         run = self._config.run
         next_steps = self._pace.next_local_steps
         headers = [member.header for member in self.sealed.values()]
+        added_steps = next_steps - (parent.next_local_steps or run.local_steps)
         commit = Commit(
             round=self.round,
             attempt=self.id,
@@ -154,13 +156,15 @@ class Attempt:
             sealed=tuple(sealed),
             refusals={worker: reason for worker, reason in sorted(refusals.items()) if worker not in self.sealed},
             revoked=tuple(sorted(revoked)),
-            next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
+            next_deadline_seconds=estimate_deadline(headers, added_steps)
+            + compute_deadline_slack(self._config.worker_count),
         )
 
     def count_site_bytes(self, leader_site: str) -> dict[str, int]:
         """Returns the payload bytes that leave each site: slices, sums, aggregates, sketches and the rule's state."""
         config = self._config
         slicing = self._slicing
+        settings = slicing.manifest.get_algorithm(config)
         totals = Counter[str]()
         sites = {name: server.site for name, server in config.servers.items()}
 
@@ -170,23 +174,19 @@ class Attempt:
         for name, plan in self.reduce_orders:
             index = plan.slice_index
             add_transfer(sites[plan.owner], sites[name], slicing.get_aggregate_size(index))
-            add_transfer(
-                sites[name], sites[plan.owner], create_reduction(config.algorithm, slicing, plan, []).site_sum_size
-            )
+            add_transfer(sites[name], sites[plan.owner], create_reduction(settings, slicing, plan, []).site_sum_size)
         replica_sites = [replica.site for replica in config.get_servers("replica")]
         worker_counts = Counter(config.worker_sites[worker] for worker in self.sealed)
         for site, names in self.placement.sites.items():
             for index, name in enumerate(names):
                 target = sites[self.placement.get_upload_target(site, index)]
-                add_transfer(
-                    site, target, worker_counts[site] * slicing.get_payload_size(index, config.algorithm.upload_bits)
-                )
-                add_transfer(target, leader_site, worker_counts[site] * 4 * self._rule.sketch_size)
+                add_transfer(site, target, worker_counts[site] * slicing.get_payload_size(index, settings.upload_bits))
+                add_transfer(target, leader_site, worker_counts[site] * self._rule.sketch_size)
                 add_transfer(
                     sites[name],
                     site,
                     (worker_counts[site] + replica_sites.count(site)) * slicing.get_aggregate_size(index),
                 )
         for site in replica_sites:
-            add_transfer(leader_site, site, len(self._rule_state_bytes))
+            add_transfer(leader_site, site, len(self._rule_state_bytes or b""))
         return dict(totals)

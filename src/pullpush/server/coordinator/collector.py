@@ -1,5 +1,6 @@
 """The open round: announces it, places its slices, and collects contributions until it may be sealed."""
 
+import statistics
 import time
 from collections.abc import Callable, Set
 
@@ -27,11 +28,14 @@ class Collector:
         self.announce_to_workers = announce_to_workers
         self.fleet = Fleet(subscribed, lambda: term.config.worker_count)
         self.links = AggregatorLinks(term, self.get_announcement, self._add_report, self.update_placement)
-        self.exchange = Exchange(term.service.transport)
+        self.exchange = Exchange(lambda: term.config, self.links.send_plans)
         self.changed = Signal()
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
+        self.state: RoundState
+        self._schedule_digests: dict[int, str] = {}
+        """By round; only the last that this leader collected."""
         self.open_round()
 
     def open_round(self) -> None:
@@ -39,6 +43,9 @@ class Collector:
         term = self._term
         head = term.run.head
         term.attempt_id = None
+        if head.round >= self._first_round:
+            digests = [member.header.schedule_digest for member in self.state.contributions.values()]
+            self._schedule_digests = {self.state.number: statistics.mode([*filter(None, digests), ""])}
         self.state = RoundState(term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds)
         self.abandoned_count = 0
         """Of this round's attempts."""
@@ -48,10 +55,11 @@ class Collector:
         self.state.check_seal(self.opened_at, self.fleet.connected, self.fleet.connected)  # Starts the deadline.
         self.update_placement()
 
-    async def start_placing(self) -> None:
-        """Places the first round's slices, once the aggregators have had time to answer."""
-        aggregator_count = len(self._term.config.get_servers("aggregator"))
-        await self.changed.wait_until(lambda: len(self.links.live) >= aggregator_count, LINK_TIMEOUT_SECONDS)
+    async def start_placing(self, silent_hosts: Set[str]) -> None:
+        """Places the first round's slices, once the aggregators outside `silent_hosts` have had time to answer."""
+        aggregators = self._term.config.get_servers("aggregator")
+        expected = {server.name for server in aggregators if server.host not in silent_hosts}
+        await self.changed.wait_until(lambda: expected and expected <= self.links.live.keys(), LINK_TIMEOUT_SECONDS)
         self._is_placing = True
         self.update_placement()
 
@@ -91,6 +99,8 @@ class Collector:
             attempt=self._term.attempt_id,
             revoked=run.revoked,
             failure=self.failure,
+            finish_by=self._term.membership.finish_by,
+            schedule_digest=self._schedule_digests.get(run.head.round, ""),
         )
 
     def send_announcement(self) -> None:
@@ -115,7 +125,11 @@ class Collector:
         else:
             placement = Placement(incarnations=dict(self.links.live))
         self.state.set_placement(placement, time.monotonic())
-        self.send_announcement()
+        if self._is_placing:
+            self.send_announcement()
+        else:  # A new leader gets here once for each link, and workers can do nothing without a placement.
+            self.links.send_announcement()
+            self.changed.notify()
 
     def add_worker_report(self, worker: int, report: WorkerReport) -> None:
         """Takes a worker's report."""
@@ -132,6 +146,8 @@ class Collector:
         for refusal in report.refusals:
             if (token := self.state.add_refusal(aggregator, refusal)) is not None:
                 self.links.discard_slice(aggregator, token)
+        for result in report.results:
+            self.exchange.add_result(aggregator, result)
         if report.receipts:
             self.changed.notify()
 

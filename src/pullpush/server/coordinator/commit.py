@@ -12,7 +12,7 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.commit_log.interface import CommitLog, DeposedError
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 
-MIN_LOG_RESTART_SECONDS = 1.0
+MIN_LOG_RESTART_SECONDS = 0.6
 """The log cannot be rolled back and answer again in less than an election timeout."""
 
 

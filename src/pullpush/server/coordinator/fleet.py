@@ -8,7 +8,7 @@ from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 from pullpush.concurrency import Signal
-from pullpush.protocol.messages import WorkerReport
+from pullpush.protocol.messages import HEARTBEAT_SECONDS, WorkerReport
 
 MAX_MISS_COUNT = 2
 ABSENT_RETRY_INTERVAL = 16
@@ -17,6 +17,8 @@ MAX_DIVERGENCE_COUNT = 3
 VERIFIED_FRACTION = 0.95
 _MIN_VERIFY_TIMEOUT_SECONDS = 3.0
 _LAST_REPORT_SECONDS = 0.5
+SILENCE_SECONDS = 2.5 * HEARTBEAT_SECONDS
+"""For `status` only. A round waits for a silent worker until its connection times out, which takes up to 15 s."""
 
 
 @dataclass
@@ -39,6 +41,8 @@ class Fleet:
         self._divergence_counts: Counter[int] = Counter()
         self._verifications: dict[int, _Verification] = {}
         self._reported = Signal()
+        self._heard_at = dict.fromkeys(subscribed, time.monotonic())
+        self._stall_seconds: dict[int, float | None] = {}
 
     @property
     def connected(self) -> Set[int]:
@@ -56,6 +60,15 @@ class Fleet:
         """Returns the workers whose training diverged repeatedly in the open round."""
         return {worker for worker, count in self._divergence_counts.items() if count >= MAX_DIVERGENCE_COUNT}
 
+    def get_responsive(self) -> set[int]:
+        """Returns the connected workers, without those whose heartbeats have stopped."""
+        now = time.monotonic()
+        return {worker for worker in self.connected if now < self._heard_at.setdefault(worker, now) + SILENCE_SECONDS}
+
+    def get_stalled(self) -> dict[int, float]:
+        """Returns the seconds without a step of each responsive worker that reports a stall."""
+        return {worker: seconds for worker in self.get_responsive() if (seconds := self._stall_seconds.get(worker))}
+
     def close_round(self, round_number: int, sealed: Set[int], round_seconds: float) -> None:
         """Counts who missed a committed round, and starts collecting its verifications."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
@@ -65,6 +78,10 @@ class Fleet:
 
     def add_report(self, worker: int, report: WorkerReport, open_round: int) -> None:
         """Takes a worker's report."""
+        self._heard_at[worker] = time.monotonic()
+        self._stall_seconds[worker] = report.waited_seconds if report.kind == "heartbeat" else None
+        if report.kind == "heartbeat":
+            return
         if report.kind == "diverged":
             if report.round == open_round:
                 self._divergence_counts[worker] += 1

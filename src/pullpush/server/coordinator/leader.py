@@ -9,7 +9,7 @@ from collections.abc import Callable, Set
 
 import msgspec
 
-from pullpush.concurrency import race, start_task
+from pullpush.concurrency import Signal, race, start_task
 from pullpush.errors import RunFailedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
@@ -23,8 +23,12 @@ from pullpush.server.coordinator.pacing import Pacer
 from pullpush.server.coordinator.preparation import prepare_attempt
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import ReplicaWatch
+from pullpush.server.coordinator.rule_state import CHECKPOINT_INTERVAL, is_state_prepared, store_checkpoint
 from pullpush.server.coordinator.status import create_status
 from pullpush.server.coordinator.term import Term
+
+LOG_LEADER_CHECK_SECONDS = 30.0
+"""Between two calls of `move_leader`, so that a member that keeps losing the lead causes few elections."""
 
 _logger = logging.getLogger(__name__)
 
@@ -41,14 +45,23 @@ class Leader:
         self._pacer = Pacer()
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
+        self._round_measured = Signal()
         self._is_finished = False
 
-    async def run(self) -> None:
-        """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
-        await race(self.collector.links.run(), self._run_rounds(), self._replica_watch.run())
+    async def run(self, silent_hosts: Set[str]) -> None:
+        """Leads until cancelled or deposed. A finished or failed run still answers its workers.
 
-    async def _run_rounds(self) -> None:
-        await self.collector.start_placing()
+        The first round does not wait for the aggregators on `silent_hosts`.
+        """
+        await race(
+            self.collector.links.run(),
+            self._run_rounds(silent_hosts),
+            self._replica_watch.run(),
+            self._run_maintenance(),
+        )
+
+    async def _run_rounds(self, silent_hosts: Set[str]) -> None:
+        await self.collector.start_placing(silent_hosts)
         try:
             while not self.term.run.head.commit.is_final:
                 await self._run_round()
@@ -102,7 +115,7 @@ class Leader:
         collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1])
         collector.open_round()
         _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
-        task = start_task(self._store_timings(timings))
+        task = start_task(self._store_timings(attempt, timings))
         self._timing_tasks.add(task)
         task.add_done_callback(self._timing_tasks.discard)
 
@@ -111,6 +124,7 @@ class Leader:
         return create_status(
             self.term,
             self.collector,
+            self._replica_watch.view,
             is_finished=self._is_finished,
             round_seconds=statistics.median(self._round_seconds) if self._round_seconds else None,
             membership_problem=self._replica_watch.membership_problem,
@@ -150,12 +164,38 @@ class Leader:
             commit_seconds=time.monotonic() - prepared_at,
             sync_seconds=None,
             discarded_seconds=sum(member.train_seconds for member in record.sealed if member.trust == 0),
-            site_bytes=attempt.count_site_bytes(self.term.service.spec.site),
+            site_bytes={},
         )
 
-    async def _store_timings(self, timings: RoundTimings) -> None:
+    async def _store_timings(self, attempt: Attempt, timings: RoundTimings) -> None:
         """Completes `timings` with what the workers report after the commit."""
         sync_seconds, discarded_seconds = await self.collector.fleet.measure_sync(timings.round)
         discarded_seconds += timings.discarded_seconds
-        complete = msgspec.structs.replace(timings, sync_seconds=sync_seconds, discarded_seconds=discarded_seconds)
+        complete = msgspec.structs.replace(
+            timings,
+            sync_seconds=sync_seconds,
+            discarded_seconds=discarded_seconds,
+            site_bytes=attempt.count_site_bytes(self.term.service.spec.site),
+        )
         await self.term.replicas.store_timings(complete)
+        self._round_measured.notify()
+
+    async def _run_maintenance(self) -> None:
+        """Does what would delay a commit while the workers train. Never returns."""
+        next_move_at = 0.0
+        while True:
+            await self._round_measured.wait()
+            await self._store_checkpoint()
+            if time.monotonic() >= next_move_at:
+                await self.term.log.move_leader()
+                next_move_at = time.monotonic() + LOG_LEADER_CHECK_SECONDS
+
+    async def _store_checkpoint(self) -> None:
+        """Stores a large fleet's rule state, if that is due."""
+        term = self.term
+        run = term.run
+        head = run.head.commit
+        if is_state_prepared(term.config.worker_count) or head.round < run.checkpoint_round + CHECKPOINT_INTERVAL:
+            return
+        if await store_checkpoint(term.service.transport, term.source, head.id, run.rule_state):
+            run.checkpoint_round = head.round

@@ -86,8 +86,11 @@ def plan_pace(
     if len(costs) < MIN_COST_COUNT_TO_SKIP:
         return Pace(completed_count + 1, shortest_order)
 
+    shortest_seconds = fewest_steps * step_seconds + overhead_seconds
+    if seconds_left < shortest_seconds:  # No skip would meet `finish_by`, and the run would resume without its rounds.
+        return unchanged
     # At least one round remains, so that the final model is trained at the end of the schedule.
-    fitting_count = int(available_seconds / (fewest_steps * step_seconds + overhead_seconds))
+    fitting_count = int(available_seconds / shortest_seconds)
     fitting_count = min(max(fitting_count, 1), remaining_count)
     excess_per_round = (remaining_count - fitting_count) / fitting_count
     # A small excess may yet be regained. A large one is rounded up, or the last rounds would exceed the limit.

@@ -19,7 +19,7 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     """Adopts what the cluster files of a majority of the replicas propose, as far as that is safe."""
     proposed = view.find_proposed_membership()
     if proposed is None:
-        disagreement = "the replicas' cluster files disagree on the workers, the quorum or the replicas"
+        disagreement = "the replicas' cluster files disagree on the workers, the replicas or the [run] table"
         return MembershipPlan(committed, disagreement if view.has_majority() else None)
     if proposed.worker_count < committed.worker_count:
         return MembershipPlan(
@@ -30,10 +30,19 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     if problem := _find_replica_problem(committed, proposed, view):
         return MembershipPlan(msgspec.structs.replace(proposed, replicas=committed.replicas), problem)
     if differing := sorted(name for name, status in view.ready.items() if status.proposed_membership != proposed):
+        fields = _list_differing_fields(proposed, [view.ready[name].proposed_membership for name in differing])
         return MembershipPlan(
-            proposed, f"the cluster file of {', '.join(differing)} has other workers, replicas or quorum than the run"
+            proposed, f"the cluster file of {', '.join(differing)} differs from the run in {', '.join(fields)}"
         )
     return MembershipPlan(proposed)
+
+
+def _list_differing_fields(membership: Membership, others: list[Membership | None]) -> list[str]:
+    return [
+        "workers" if field == "site_runs" else field
+        for field in Membership.__struct_fields__
+        if any(getattr(other, field, None) != getattr(membership, field) for other in others)
+    ]
 
 
 def _find_replica_problem(committed: Membership, proposed: Membership, view: ReplicaView) -> str | None:
@@ -45,6 +54,8 @@ def _find_replica_problem(committed: Membership, proposed: Membership, view: Rep
             "of them; remove fewer at a time"
         )
     # A replica that missed the change would not know of the added ones, and could confirm old disks without them.
-    if waiting := sorted(set(proposed.replicas) - view.ready.keys()):
+    # One that still copies earlier rounds may need the removed replicas for them.
+    complete_names = {name for name, status in view.ready.items() if not status.missing_round_count}
+    if waiting := sorted(set(proposed.replicas) - complete_names):
         return f"the replicas change once {', '.join(waiting)} can be reached and have caught up"
     return None

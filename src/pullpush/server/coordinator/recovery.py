@@ -1,29 +1,27 @@
 """What a new leader does before it opens a round: find the true head, or commit round 0."""
 
 import asyncio
-import contextlib
 import logging
 import secrets
 import time
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
-from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS
+from pullpush.protocol.layout import Layout
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.records import FORMAT_VERSION, AttemptId, Commit, Manifest, Record, resolve_fixed_settings
+from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest, Record, resolve_fixed_settings
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.interface import CommitLog, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
-from pullpush.server.coordinator.placement import choose_slice_count
+from pullpush.server.coordinator.placement import choose_channel_block_count, choose_slice_count
 from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.coordinator.rule_state import read_rule_state
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
 from pullpush.storage.replica_source import ReplicaSource
@@ -39,6 +37,8 @@ class RunState:
     first_commit: Commit
     head: Record
     rule_state: Floats
+    checkpoint_round: int
+    """The newest round whose rule state was read from the replicas, or sent to them after its commit."""
     revoked: frozenset[int]
     membership: Membership
     generation: int
@@ -61,6 +61,7 @@ def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
     """Returns the record to continue from, or None for a new run. Raises UnavailableError while that is undecided."""
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
+    view.check_logged_head(logged)
     if view.resumption.gives_up(logged):
         logged = None
     if logged is None and view.has_majority(lambda status: status.head is None):
@@ -106,7 +107,9 @@ async def recover_run(
     source.head = head
     for name in view.replica_sets.names - view.ready.keys():
         source.record_failure(name)
-    first, rule_state = await asyncio.gather(source.read_record(0), _read_rule_state(source, head))
+    first, rule_state = await asyncio.gather(
+        source.read_record(0), read_rule_state(source, view, head, membership.worker_count)
+    )
     assert first.manifest is not None
     first.manifest.check_config(config)
     slicing = Slicing(first.manifest)
@@ -114,13 +117,14 @@ async def recover_run(
         slicing=slicing,
         first_commit=first.commit,
         head=head,
-        rule_state=rule_state,
+        rule_state=rule_state.values,
+        checkpoint_round=rule_state.round,
         revoked=view.revoked.union(revoked, head.revoked, config.revoked_workers),
         membership=membership,
         generation=generation,
     )
     for record in (*await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1), head):
-        run.advance_head(record, rule_state)
+        run.advance_head(record, rule_state.values)
     return run, view
 
 
@@ -130,8 +134,8 @@ def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membersh
     is_unanimous = all(status.proposed_membership == membership for status in view.valid.values())
     if membership is None or not is_unanimous or view.replica_sets.names != set(membership.replicas):
         raise UnavailableError(
-            "the servers' cluster files disagree on the workers, the quorum or the replicas; copy the same file to "
-            "every host"
+            "the servers' cluster files disagree on the workers, the replicas or the [run] table; copy the same file "
+            "to every host"
         )
     known_workers = [*head.earlier_nonces, *(member.worker for member in head.sealed)] if head else []
     if (last_index := max(known_workers, default=0)) >= membership.worker_count:
@@ -139,47 +143,34 @@ def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membersh
     return membership
 
 
-async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
-    """Returns the rule's state after `head`, or the newest that a majority of the replicas still have."""
-
-    async def fetch_state(attempt_id: AttemptId) -> Floats:
-        payload = await source.fetch(routes.FILTER.get_path(*attempt_id, 0))
-        return payload.view(np.float32)
-
-    if head.round == 0:
-        return EMPTY_RULE_STATE
-    with contextlib.suppress(UnavailableError):
-        return await fetch_state(head.commit.id)
-    view = await source.read_view()
-    offered = [status.filter_id for status in view.ready.values() if status.filter_id]
-    if view.has_majority() and offered:
-        _logger.warning("the filter continues from its state of round %d", max(offered).round)
-        return await fetch_state(max(offered))
-    if view.replica_sets.names - view.ready.keys() and not view.is_resumed:
-        raise UnavailableError(f"waiting for a replica that has the filter's state: {view.describe_unready()}")
-    _logger.warning("the filter starts with an empty state, since every copy is lost")
-    return EMPTY_RULE_STATE
+def create_manifest(config: Config, layout: Layout) -> Manifest:
+    """Returns the manifest of a new run of the model `layout`."""
+    settings = resolve_fixed_settings(config)
+    slice_count = choose_slice_count(config, layout)
+    return Manifest(
+        format_version=FORMAT_VERSION,
+        run_id=secrets.token_hex(8),
+        tensors=layout.specs,
+        slice_count=slice_count,
+        download_bits=settings["algorithm.download_bits"],
+        snapshot_interval=config.run.snapshot_interval,
+        settings=settings,
+        outer_optimizer=get_default_optimizer_kind(),
+        channels=tuple(CHANNELS),
+        channel_block_count=choose_channel_block_count(
+            layout, slice_count, settings["algorithm.upload_bits"] + settings["algorithm.download_bits"]
+        ),
+    )
 
 
 def _create_first_record(config: Config, membership: Membership, epoch: int, generation: int) -> Record:
     tensors, layout = load_initial_model(config.initial_model_path)
-    manifest = Manifest(
-        format_version=FORMAT_VERSION,
-        run_id=secrets.token_hex(8),
-        tensors=layout.specs,
-        slice_count=choose_slice_count(config, layout),
-        download_bits=config.algorithm.download_bits,
-        snapshot_interval=config.run.snapshot_interval,
-        settings=resolve_fixed_settings(config),
-        outer_optimizer=get_default_optimizer_kind(),
-        channels=tuple(CHANNELS),
-    )
     commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=compute_model_hash(tensors))
     record = Record(
         commit=commit,
         config_hash=compute_config_hash(config),
         committed_at=time.time(),
-        manifest=manifest,
+        manifest=create_manifest(config, layout),
         membership=membership,
         generation=generation,
     )

@@ -20,6 +20,8 @@ class ReplicaWatch:
 
     def __init__(self, term: Term, view: ReplicaView) -> None:
         self._term = term
+        self.view = view
+        """The newest one."""
         self.membership_problem: str | None = None
         self._update_membership(view)
 
@@ -28,7 +30,7 @@ class ReplicaWatch:
         term = self._term
         while True:
             await asyncio.sleep(POLL_SECONDS)
-            view = await term.source.read_view()
+            self.view = view = await term.source.read_view()
             if view.has_majority(lambda status: not term.knows_head(status)):
                 raise DeposedError(f"the replicas hold rounds that do not precede round {term.run.head.round + 1}")
             if view.resumption.generation > term.run.generation:

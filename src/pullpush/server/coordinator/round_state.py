@@ -7,17 +7,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles
-from pullpush.algorithm.rules import create_rule
+from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.sketch import decode_sketch
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader, Placement, Receipt, Refusal
 from pullpush.storage.model_state import Slicing
 
 DEADLINE_FACTOR = 1.01
 DEADLINE_SLACK_SECONDS = 0.1
+FULL_SLACK_WORKER_COUNT = 32
+"""A larger fleet gets less slack: its median varies less from round to round, and more workers idle through it."""
 GRACE_FRACTION = 0.03
 MIN_GRACE_SECONDS = 0.25
-RESEND_SECONDS = 1.5
+RESEND_SECONDS = 1.0
 """Time for workers to send a slice again after its aggregator was lost."""
 STARTUP_SECONDS = 10.0
 """How long round 1 waits, once it has a quorum, for workers that are still starting."""
@@ -30,7 +32,8 @@ class Contribution:
     header: ContributionHeader
     locations: list[tuple[str, int]]
     """Aggregator and token, by slice."""
-    sketch: Doubles
+    sketches: Floats
+    """By slice of the parameters."""
     squared_norms: Doubles
     delivered_at: float
 
@@ -44,15 +47,20 @@ class SealDecision:
     wait_seconds: float | None = None
 
 
+def compute_deadline_slack(worker_count: int) -> float:
+    """Returns the seconds that a fleet of `worker_count` adds to `estimate_deadline`."""
+    return DEADLINE_SLACK_SECONDS * min(FULL_SLACK_WORKER_COUNT / worker_count, 1)
+
+
 def estimate_deadline(headers: list[ContributionHeader], added_steps: int = 0) -> float:
-    """Returns the deadline of a round with `added_steps` more steps than that of `headers`.
+    """Returns the deadline, before its slack, of a round with `added_steps` more steps than that of `headers`.
 
     It follows the median worker, so a minority cannot stretch it.
     """
     seconds = statistics.median(
         header.projected_seconds + added_steps * header.train_seconds / header.steps for header in headers
     )
-    return DEADLINE_FACTOR * max(seconds, 0) + DEADLINE_SLACK_SECONDS
+    return DEADLINE_FACTOR * max(seconds, 0)
 
 
 class RoundState:
@@ -62,7 +70,6 @@ class RoundState:
         self.config = config
         self.number = number
         self._slicing = slicing
-        self._sketch_size = create_rule(config.algorithm).sketch_size
         self.placement = Placement()
         self.contributions: dict[int, Contribution] = {}
         self.refusals: dict[int, str] = {}
@@ -126,7 +133,7 @@ class RoundState:
         count = len(self.contributions)
         self._set_deadline(now, connected)
         if count < quorum:
-            return SealDecision(False, f"{count} of {quorum} contributions{self._describe_absences(connected)}")
+            return SealDecision(False, f"{count} of {quorum} contributions{self.describe_absences(connected)}")
         if self._rejected and self._rejected[0] == self.contributions.keys():
             return SealDecision(
                 False, f"the filter left {self._rejected[1]} of {quorum} contributions; waiting for more"
@@ -158,10 +165,12 @@ class RoundState:
             if len(connected | self.contributions.keys()) >= self.config.quorum:
                 self.deadline_at = now + self._deadline_seconds
         elif len(self.contributions) >= min(self.config.quorum, self.config.worker_count // 2 + 1):
-            self._deadline_seconds = estimate_deadline([member.header for member in self.contributions.values()])
+            headers = [member.header for member in self.contributions.values()]
+            self._deadline_seconds = estimate_deadline(headers) + DEADLINE_SLACK_SECONDS
             self.deadline_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
 
-    def _describe_absences(self, connected: Set[int]) -> str:
+    def describe_absences(self, connected: Set[int]) -> str:
+        """Returns a suffix that names each site with workers that are not in `connected`."""
         if len(connected) >= self.config.worker_count:
             return ""
         totals = Counter(self.config.worker_sites)
@@ -185,12 +194,11 @@ class RoundState:
         if any(receipt.header != receipts[0].header for receipt in receipts):
             self.refusals[worker] = "inconsistent"
             return
-        sketch = np.zeros(self._sketch_size)
+        sketches = np.stack([decode_sketch(receipts[index].sketch) for index in self._slicing.parameter_indices])
         squared_norms = np.zeros(self._slicing.layout.block_tensors[-1] + 1)
         for index in self._slicing.parameter_indices:
             receipt = receipts[index]
-            sketch += np.frombuffer(receipt.sketch, np.float32)
             squared_norms[self._slicing.get_tensor_range(index)] += np.frombuffer(receipt.squared_norms)
         locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
         delivered_at = previous.delivered_at if previous else now
-        self.contributions[worker] = Contribution(receipts[0].header, locations, sketch, squared_norms, delivered_at)
+        self.contributions[worker] = Contribution(receipts[0].header, locations, sketches, squared_norms, delivered_at)

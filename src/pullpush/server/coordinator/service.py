@@ -7,7 +7,7 @@ import time
 
 from aiohttp import web
 
-from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, maintain_tasks, race
 from pullpush.config import Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
@@ -28,6 +28,7 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
 CAMPAIGN_SECONDS = 0.2
+PING_SECONDS = 10.0
 RENEWAL_SECONDS = LEASE_SECONDS / 5
 MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
@@ -62,7 +63,7 @@ class Coordinator(Service):
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
 
     async def run(self) -> None:
-        await race(self._watch.run(), self._poll_replicas(), self._run_campaigns())
+        await race(self._watch.run(), self._poll_replicas(), self._ping_aggregators(), self._run_campaigns())
 
     async def _poll_replicas(self) -> None:
         """Lets a standby on a host that was replaced find that out before it takes the lead."""
@@ -70,6 +71,16 @@ class Coordinator(Service):
             if not self._leader:
                 self._replica_view = await self._source.read_view()
             await asyncio.sleep(POLL_SECONDS)
+
+    async def _ping_aggregators(self) -> None:
+        """Keeps a standby's connection to each aggregator in the pool, so that a takeover needs no handshakes."""
+
+        async def ping_aggregator(name: str) -> None:
+            if not self._is_elected:
+                await self.transport.call(name, routes.PING, None, idle_seconds=PING_SECONDS)
+            await asyncio.sleep(PING_SECONDS)
+
+        await maintain_tasks(lambda: [server.name for server in self.config.get_servers("aggregator")], ping_aggregator)
 
     async def _run_campaigns(self) -> None:
         while True:
@@ -92,7 +103,7 @@ class Coordinator(Service):
             if self._leader:
                 self._leader = None
                 self._subscriptions.send_announcement()
-            await asyncio.sleep(CAMPAIGN_SECONDS)
+            await self._watch.loss_detected.wait(CAMPAIGN_SECONDS)
 
     async def _renew_lease(self, epoch: int) -> None:
         renewed_at = time.monotonic()
@@ -128,7 +139,7 @@ class Coordinator(Service):
         self._failure = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
         self._leader = Leader(term, view, self._subscriptions.connected, self._subscriptions.send_announcement)
-        await self._leader.run()
+        await self._leader.run(self._watch.list_silent_hosts())
 
     def _get_leader(self) -> Leader:
         if self._leader is None:

@@ -8,13 +8,16 @@ from typing import NamedTuple
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
-from pullpush.concurrency import Signal, race
+from pullpush.concurrency import race, start_task
+from pullpush.protocol.announcement_stream import encode_announcement
 from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE
 from pullpush.server.coordinator.leader import Leader
 from pullpush.transport.budget import Budget
 from pullpush.transport.service import DECODING_ERRORS, Call
 
+BROADCAST_BATCH_SIZE = 128
+"""Subscriptions in one turn of the event loop. A turn for thousands would delay the lease's renewal and the probes."""
 _MAX_REPORT_BYTES = 1024
 
 
@@ -31,13 +34,16 @@ class Subscriptions:
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
-        self._version = 0
-        self._announced = Signal()
+        self._outdated_events: set[asyncio.Event] = set()
+        """One for each subscription, which is set when that must send the announcement."""
+        self._is_broadcast_due = False
+        self._broadcast: asyncio.Task[None] | None = None
 
     def send_announcement(self) -> None:
         """Sends the current announcement to every worker: nil without a leader."""
-        self._version += 1
-        self._announced.notify()
+        self._is_broadcast_due = True
+        if self._broadcast is None or self._broadcast.done():
+            self._broadcast = start_task(self._wake_subscriptions())
 
     async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
         """Streams announcements and receives reports until the subscription ends."""
@@ -47,14 +53,17 @@ class Subscriptions:
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
         self._notify_leader()
+        is_outdated = asyncio.Event()
+        self._outdated_events.add(is_outdated)
         try:
             with contextlib.suppress(OSError):
                 await race(
                     self._receive_reports(worker, websocket),
-                    self._send_announcements(worker, websocket, call.budget),
+                    self._send_announcements(worker, websocket, call.budget, is_outdated),
                     asyncio.wait([superseded]),
                 )
         finally:
+            self._outdated_events.remove(is_outdated)
             if self._superseded.get(worker) is superseded:
                 del self._superseded[worker]
                 self._notify_leader()
@@ -62,24 +71,36 @@ class Subscriptions:
         await websocket.close(code=frame.code, message=frame.reason.encode())
         return websocket
 
+    async def _wake_subscriptions(self) -> None:
+        while self._is_broadcast_due:
+            self._is_broadcast_due = False
+            for count, is_outdated in enumerate(list(self._outdated_events), 1):
+                is_outdated.set()
+                if count % BROADCAST_BATCH_SIZE == 0:
+                    await asyncio.sleep(0)
+
     def _notify_leader(self) -> None:
         if leader := self._get_leader():
             leader.collector.changed.notify()
 
-    async def _send_announcements(self, worker: int, websocket: web.WebSocketResponse, budget: Budget) -> object:
+    async def _send_announcements(
+        self, worker: int, websocket: web.WebSocketResponse, budget: Budget, is_outdated: asyncio.Event
+    ) -> object:
         granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
+        previous = None
         while True:
-            version = self._version
+            is_outdated.clear()
             leader = self._get_leader()
             if leader and leader.term.run.head.round != granted_round:
                 if granted_round is not None:
                     budget.grant_round()
                 granted_round = leader.term.run.head.round
-            await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.collector.get_announcement(worker)))
+            announcement = leader.collector.get_announcement(worker) if leader else None
+            await websocket.send_bytes(encode_announcement(announcement, previous))
+            previous = announcement
             if leader and worker in leader.term.run.revoked:
                 return None
-            while version == self._version:
-                await self._announced.wait()
+            await is_outdated.wait()
 
     async def _receive_reports(self, worker: int, websocket: web.WebSocketResponse) -> object:
         while (message := await websocket.receive()).type == WSMsgType.BINARY:

@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.records import AttemptId, Commit, Record
 from pullpush.server.replica.filter_files import FilterFiles
 from pullpush.server.replica.repair import RepairingSource
+from pullpush.server.replica.skip import Skip, skip_to_snapshot
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.sources import RECORD_BATCH_SIZE, check_parent
@@ -27,6 +29,14 @@ DIVERGED_RMS = 1e4
 DIVERGED_GROWTH = 10.0
 
 _logger = logging.getLogger(__name__)
+
+
+class _PartialCandidate(NamedTuple):
+    """The candidate holds `parent`'s model plus the first `segment_counts[i]` segments of each `payloads[i]`."""
+
+    parent: Record | None
+    payloads: list[Bytes]
+    segment_counts: list[int]
 
 
 class Chain:
@@ -40,10 +50,13 @@ class Chain:
         self.lock = asyncio.Lock()
         self.changed = Signal()
         self.head: Record | None = None
+        self.missing_rounds: set[int] = set()
+        """The rounds before the head that are not stored here yet."""
         self.is_loaded = False
         self._state: ModelState
         self._candidate: ModelState
         self._candidate_id: tuple[str, str] | None = None  # Attempt and model hash.
+        self._partial: _PartialCandidate | None = None
         self._candidate_files: set[AttemptId] = set()
         self._snapshot: tuple[ModelState, Commit, asyncio.Task[None]] | None = None
 
@@ -80,9 +93,16 @@ class Chain:
                 if number.isdigit() and int(number) > head.round:
                     self._candidate_files.add(AttemptId(int(number), attempt))
             self.filter_files.load(head.round)
+            self.missing_rounds = self.store.list_missing_rounds(self.slicing, head.round)
         self.head = head
         self.is_loaded = True
         self.changed.notify()
+
+    async def derive_segments(self, request: PrepareRequest, payloads: list[Bytes], segment_counts: list[int]) -> None:
+        """Does part of the work of `prepare_candidate` ahead, on the leading segments of each of `payloads`."""
+        if self.head == request.parent:
+            await self._apply_segments(payloads, request.outer_coefficients, segment_counts)
+            self._partial = _PartialCandidate(self.head, payloads, segment_counts)
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
@@ -97,10 +117,11 @@ class Chain:
             self.store.write_aggregate(round_number, attempt, payloads)
             return tuple(map(compute_hash, payloads))
 
-        writes = asyncio.gather(
-            asyncio.to_thread(write_aggregate),
-            asyncio.to_thread(self.filter_files.write, attempt_id, request.rule_state),
-        )
+        def write_rule_state() -> None:
+            if request.rule_state is not None:
+                self.filter_files.write(attempt_id, request.rule_state)
+
+        writes = asyncio.gather(asyncio.to_thread(write_aggregate), asyncio.to_thread(write_rule_state))
         try:
             model_hash = await self._compute_candidate(payloads, request.outer_coefficients)
         finally:
@@ -112,6 +133,8 @@ class Chain:
         """Stores the committed record `target`, after every earlier round that is missing."""
         if target.round > self.head_round:
             self._peers.head = target
+        if skip := await skip_to_snapshot(self.store, self._peers, self.head, target):
+            self._apply_skip(skip)
         if self.head is None and target.round > 0:
             await self._append_record(await self._peers.read_record(0))
         while self.head_round < target.round - 1:
@@ -144,6 +167,16 @@ class Chain:
                     self._start_snapshot(*pending[:2])
                 raise
 
+    def _apply_skip(self, skip: Skip) -> None:
+        self._allocate_states(skip.first_record)
+        self._state = skip.state
+        self._candidate.constants[:] = self._state.constants
+        self.missing_rounds.update(range(self.head_round + 1, skip.records[0].round))
+        self.head = skip.records[-1]
+        self.changed.notify()
+        for record in skip.records:
+            self._remove_superseded_files(record.commit)
+
     def _check_divergence(self, tensors: Mapping[str, Array]) -> None:
         """Refuses a candidate that is not finite or whose RMS jumps. Workers' updates to it could stay finite."""
         size = _compute_rms(self._candidate)
@@ -160,23 +193,45 @@ class Chain:
         slicing = Slicing(first_record.manifest)
         self._state = ModelState(slicing)
         self._candidate = ModelState(slicing)
+        self._partial = None
         self._candidate_id = None
 
     async def _compute_candidate(
         self, payloads: list[Bytes], coefficients: OuterCoefficients, *, is_committed: bool = False
     ) -> str:
         """Overwrites the candidate and returns its model hash."""
-
-        def apply_and_hash() -> str:
-            self._candidate.apply_aggregate(payloads, coefficients, parent=self._state)
+        await self._apply_segments(payloads, coefficients, [None] * len(payloads))
+        # One thread: more are slower while the aggregator on the same host serves its downloads.
+        hashing = asyncio.create_task(asyncio.to_thread(self._candidate.compute_hash))
+        try:
             if not is_committed:
-                self._check_divergence(self._candidate.get_tensors())
-            return self._candidate.compute_hash()
+                await asyncio.to_thread(lambda: self._check_divergence(self._candidate.get_tensors()))
+        finally:
+            await asyncio.wait([hashing])
+        return hashing.result()
 
+    async def _apply_segments(
+        self, payloads: list[Bytes], coefficients: OuterCoefficients, stops: Sequence[int | None]
+    ) -> None:
+        """Applies slice i up to segment `stops[i]`, from where `derive_segments` left it if that work is intact."""
         if self._snapshot and self._snapshot[0] is self._candidate:
             await self.wait_for_snapshot()
+        partial = self._partial
+        is_intact = partial and partial.parent is self.head and partial.payloads is payloads
+        starts = dict(enumerate(partial.segment_counts)) if partial and is_intact else {}
+        self._partial = None
         self._candidate_id = None
-        return await asyncio.to_thread(apply_and_hash)
+
+        def apply_slice(index: int) -> None:
+            segments = slice(starts.get(index, 0), stops[index])
+            self._candidate.apply_slice(index, payloads[index], coefficients, parent=self._state, segments=segments)
+
+        indices = [index for index, stop in enumerate(stops) if stop != starts.get(index, 0)]
+        futures = [asyncio.ensure_future(asyncio.to_thread(apply_slice, index)) for index in indices]
+        # No thread may use the states after the lock is released, so an exception waits for all of them.
+        await asyncio.gather(*futures, return_exceptions=True)
+        for future in futures:
+            future.result()
 
     async def _append_record(self, record: Record, payloads: list[Bytes] | None = None) -> None:
         commit = record.commit

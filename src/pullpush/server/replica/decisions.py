@@ -37,11 +37,14 @@ class OperatorDecisions:
 
     def is_new(self, revoked: Set[int], resumption: Resumption) -> bool:
         """Returns whether `merge_decisions` would change anything."""
-        return not revoked <= self.revoked or resumption.generation > self.resumption.generation
+        return not revoked <= self.revoked or self._is_successor(resumption)
 
     def merge_decisions(self, revoked: Set[int], resumption: Resumption) -> None:
         """Merges the decisions durably."""
-        newest = resumption if resumption.generation > self.resumption.generation else self.resumption
+        newest = resumption if self._is_successor(resumption) else self.resumption
         content = _Content(self.revoked.union(revoked), newest)
         write_checked(self._path, [msgspec.json.encode(content)])
         self._content = content
+
+    def _is_successor(self, resumption: Resumption) -> bool:
+        return resumption != self.resumption and resumption.includes(self.resumption.generation)

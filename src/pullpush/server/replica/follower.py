@@ -3,28 +3,32 @@
 import asyncio
 import contextlib
 import logging
-import shutil
 import time
 from collections.abc import Awaitable, Callable, Set
 from typing import NoReturn, TypeVar
 
 from pullpush.concurrency import TRANSIENT_ERRORS, start_task
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
+from pullpush.files import get_free_bytes, is_disk_full
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.resumptions import is_unrelated
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.currency import describe_wait, find_missing_proof
 from pullpush.server.replica.decisions import OperatorDecisions
+from pullpush.server.replica.history import History
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
 
 SYNC_SECONDS = 1.0
 HOLD_SECONDS = 10.0
+FULL_DISK_BYTES = 2**20
+"""With less free space, a disk is reported as full even before a write fails."""
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
@@ -37,16 +41,19 @@ class Follower:
         self._service = service
         self._log = log
         self._store = Store(service.config.get_data_directory(service.name))
-        self._peers = ReplicaSource(service.transport, service.spec.site, excluded=service.name)
+        self._peers = ReplicaSource(service.transport, service.spec.site, excluded=service.name, should_spread=True)
         self.chain = Chain(self._store, self._peers)
+        self.history = History(self.chain, self._peers)
         self.decisions = OperatorDecisions(self._store.directory)
         self._proven_sets: ReplicaSets | None = None
         self._proposal = service.config, Membership.from_config(service.config)
         self.is_ready = False
         self._is_diverged = False
+        self._logged_generation = 0
         self._held = NO_RESUMPTION
         self._held_at = 0.0
         self._is_resume_requested = False
+        self._has_write_lacked_space = False
         self.problem: str | None = "starting"
         self.damage: str | None = None
 
@@ -55,16 +62,21 @@ class Follower:
         chain = self.chain
         if self._proposal[0] is not self._service.config:
             self._proposal = self._service.config, Membership.from_config(self._service.config)
+        free_bytes = get_free_bytes(self._store.directory)
         return ReplicaStatus(
             head=chain.head,
             is_ready=self.is_ready,
-            problem=self.problem or self.damage,
-            free_bytes=shutil.disk_usage(self._store.directory).free if self._store.directory.is_dir() else 0,
+            problem=self.problem or self.damage or self.history.describe_missing_rounds(),
+            free_bytes=free_bytes,
             is_loaded=chain.is_loaded,
             is_diverged=self._is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
             resumption=self.decisions.resumption,
+            logged_generation=self._logged_generation,
             revoked=self.decisions.revoked,
+            missing_round_count=len(chain.missing_rounds),
+            retention=self.history.retention,
+            is_disk_full=self._has_write_lacked_space or free_bytes < FULL_DISK_BYTES,
             filter_id=chain.filter_files.newest,
             proposed_membership=self._proposal[1],
             listed_servers=tuple(spec for spec in self._service.config.servers.values() if spec.role != "aggregator"),
@@ -75,17 +87,23 @@ class Follower:
             _logger.warning("%s", problem)
         self.problem = problem
 
-    async def change_chain(self, change: Callable[[], Awaitable[_Result]]) -> _Result:
-        """Runs `change` under the chain's lock, and to its end even if the caller is cancelled."""
+    async def change_chain(self, change: Callable[[], Awaitable[_Result]], *, is_write: bool = True) -> _Result:
+        """Runs `change` under the chain's lock, and to its end even if the caller is cancelled.
+
+        If `is_write`, its success shows that the disk works again.
+        """
 
         async def change_under_lock() -> _Result:
             async with self.chain.lock:
                 try:
                     result = await change()
                 except OSError as error:
+                    self._has_write_lacked_space = is_disk_full(error)
                     self._report_problem(f"cannot write to {self._store.directory}: {error.strerror}")
                     raise UnavailableError(self.problem) from error
-                self.problem = None
+                if is_write:
+                    self._has_write_lacked_space = False
+                    self.problem = None
                 return result
 
         return await asyncio.shield(start_task(change_under_lock()))
@@ -108,14 +126,20 @@ class Follower:
         peers, (logged, logged_revoked) = await asyncio.gather(self._peers.read_view(), self._read_log())
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
         await self._check_standing(view, logged_revoked)
-        await self._reach_record(view.newest_head, view)
+        view.check_logged_head(logged)
+        if not view.has_rival_heads:
+            await self._reach_record(view.newest_head, view)
         if view.resumption.gives_up(logged):
             logged = None
         try:
             await self._reach_record(logged, view)
         except UnavailableError as error:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
+        if view.has_rival_heads and view.newest_head and chain.head_round <= view.newest_head.round:
+            raise UnavailableError(view.describe_dispute())
         await self._fetch_rule_state(view)
+        with contextlib.suppress(OSError):  # The next pass tries again.
+            await self.history.adopt_retention(view.retention)
         if self.is_ready:
             return
         witness_head = logged if self._log.is_witness else None
@@ -129,6 +153,10 @@ class Follower:
 
     async def _check_standing(self, view: ReplicaView, logged_revoked: Set[int]) -> None:
         """Adopts the operator's decisions, and stops being ready if they or the peers' cluster files require it."""
+        if view.is_disputed:
+            raise UnavailableError(view.describe_dispute())
+        if is_unrelated(view.resumption, view.statuses[self._service.name]):
+            await self._leave_history(is_orphan=False)
         await self.add_decisions(view.revoked | logged_revoked, view.resumption)
         head = self.chain.head
         if head and self.decisions.resumption.gives_up(head):
@@ -160,7 +188,9 @@ class Follower:
         """Returns the log's head and revoked workers, or neither if it does not answer."""
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                return await asyncio.gather(self._log.read_head(), self._log.read_revoked())
+                logged, revoked = await asyncio.gather(self._log.read_head(), self._log.read_revoked())
+                self._logged_generation = logged.generation if logged else 0
+                return logged, revoked
         return None, set()
 
     async def _reach_record(self, target: Record | None, view: ReplicaView) -> None:
@@ -217,24 +247,40 @@ class Follower:
 
     async def hold_head(self, resumption: Resumption) -> None:
         """Stores no round that `resumption` gives up for HOLD_SECONDS. Raises UnavailableError if one is stored."""
+        await self._read_log()
         async with self.chain.lock:
-            if resumption.gives_up(self.chain.head):
-                raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
+            self._check_resumption(resumption)
+            if not resumption.includes(self._logged_generation):
+                raise UnavailableError("the commit log names an earlier resumption that this one does not include")
             self._held = resumption
             self._held_at = time.monotonic()
 
     async def resume_run(self, resumption: Resumption) -> None:
         """Takes the operator's word, in place of a proof, that `resumption.last_round` is the run's head."""
-        # The rest of the hold lets the other replicas learn of the decision, even if the operator's command dies.
-        if resumption != self._held or time.monotonic() > self._held_at + HOLD_SECONDS / 2:
-            raise UnavailableError("the hold on the head has expired")
-        await self.add_decisions(set(), resumption)
-        self._is_resume_requested = True
+
+        async def store_decision() -> None:
+            # The rest of the hold lets the other replicas learn of the decision, even if the operator's command dies.
+            if resumption != self._held or time.monotonic() > self._held_at + HOLD_SECONDS / 2:
+                raise UnavailableError("the hold on the head has expired")
+            self._check_resumption(resumption)
+            await asyncio.to_thread(self.decisions.merge_decisions, set(), resumption)
+            self._is_resume_requested = True
+
+        await self.change_chain(store_decision)
+
+    def _check_resumption(self, resumption: Resumption) -> None:
+        """Raises UnavailableError if this replica has changed since the operator's command read its status."""
+        if resumption.gives_up(self.chain.head):
+            raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
+        if is_unrelated(resumption, self.get_status()):
+            raise UnavailableError("this replica has stored another resumption meanwhile")
 
     def check_record(self, record: Record) -> None:
         """Raises an error if the operator has given up `record`, or is about to."""
         if self.decisions.resumption.gives_up(record):
             raise RefusedError("conflict", f"the operator resumed the run from before round {record.round}")
+        if self.decisions.resumption.is_unrelated(record):
+            raise UnavailableError(f"round {record.round} follows a resumption that this replica does not know")
         if self._held.gives_up(record) and time.monotonic() < self._held_at + HOLD_SECONDS:
             raise UnavailableError(f"the operator is resuming the run from before round {record.round}")
 

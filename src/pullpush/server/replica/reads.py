@@ -1,6 +1,7 @@
 """The requests that read a replica's stored rounds."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
 from pullpush.algorithm.kernels import Bytes
@@ -43,10 +44,19 @@ class ReplicaReads:
     async def _open_blob(self, call: Call) -> tuple[Source, Commit, int]:
         round_number, attempt, index = call.parse_blob()
         source = await self._open_source(call, round_number)
+        # A read must not repair what is deleted on purpose, or what is still to be copied at a limited rate.
+        if (retention := self._get_status().retention).is_deleted(round_number):
+            raise RefusedError("not-found", retention.describe_deletion())
+        self._check_copied(round_number, round_number)
         commit = (await source.read_record(round_number)).commit
         if commit.attempt != attempt:
             raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
         return source, commit, index
+
+    def _check_copied(self, first: int, last: int) -> None:
+        """Raises UnavailableError if a round is missing. The record and the constants of round 0 never are."""
+        if missing := self._chain.missing_rounds.intersection(range(max(first, 1), last + 1)):
+            raise UnavailableError(f"round {min(missing)} is not copied to this replica yet")
 
     async def _handle_records(self, call: Call, bounds: tuple[int, int]) -> list[Record]:
         first, last = bounds
@@ -56,6 +66,7 @@ class ReplicaReads:
         status = self._get_status()
         if status.is_diverged or not (status.is_ready or call.peer.role == "replica"):
             raise UnavailableError(status.problem or "catching up")
+        self._check_copied(first, last)
         return await (await self._open_source(call, last)).read_records(first, last)
 
     async def _handle_aggregate(self, call: Call) -> Bytes:
@@ -78,6 +89,8 @@ class ReplicaReads:
     async def _handle_snapshot(self, call: Call) -> Bytes:
         round_number, attempt, index = call.parse_blob()
         if call.peer.role == "replica":
+            with contextlib.suppress(OSError):  # The read finds out whether this part is affected.
+                await self._chain.wait_for_snapshot()
             return await asyncio.to_thread(
                 read_checked, self._store.get_path(round_number, f"{attempt}.snapshot{index}")
             )

@@ -2,23 +2,24 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 
-import numpy as np
-
-from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import gather_all, race
+from pullpush.concurrency import race
 from pullpush.config import Config
 from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import PrepareReply, PrepareRequest, ReplicaStatus
-from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
+from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Record, Resumption, Retention, RoundTimings
 from pullpush.server.commit_log.factory import open_commit_log
 from pullpush.server.replica.chain import write_snapshot
+from pullpush.server.replica.evaluation_copy import EvaluationCopy
 from pullpush.server.replica.follower import SYNC_SECONDS, Follower
+from pullpush.server.replica.incoming_aggregate import IncomingAggregate
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.storage.retention import delete_archived_payloads
 from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
@@ -37,20 +38,30 @@ class Replica(Service):
         self._follower = Follower(self, self._log)
         self._chain = self._follower.chain
         self._store = self._chain.store
+        self._history = self._follower.history
         self._is_log_confirmed = False
         ReplicaReads(self._chain, self._follower.get_status).add_routes(self)
+        EvaluationCopy(self._store).add_routes(self)
         self.add_message_route(routes.REPLICA_STATUS, self._handle_status)
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
         self.add_message_route(routes.INITIALIZE, self._handle_initialize)
         self.add_message_route(routes.PREPARE, self._handle_prepare)
         self.add_message_route(routes.COMMIT, self._handle_commit)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
+        self.add_route(routes.ADD_FILTER, self._handle_add_filter)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
         self.add_message_route(routes.RESUME, self._handle_resume)
+        self.add_message_route(routes.RETAIN, self._handle_retain)
 
     async def run(self) -> None:
-        await race(self._follower.run(), self._scrub_disk())
+        await race(self._follower.run(), self._copy_history(), self._scrub_disk())
+
+    async def _copy_history(self) -> None:
+        while True:
+            await self._chain.changed.wait_until(lambda: self._follower.is_ready and self._chain.missing_rounds)
+            await self._history.copy_missing_rounds()
+            await asyncio.sleep(SYNC_SECONDS)
 
     async def _scrub_disk(self) -> None:
         while True:
@@ -58,7 +69,10 @@ class Replica(Service):
             last_round = self._chain.head_round
             with contextlib.suppress(OSError):
                 await self._chain.wait_for_snapshot()
-                self._follower.damage = await self._chain.source.scrub_rounds(self._chain.slicing, last_round)
+                await asyncio.to_thread(delete_archived_payloads, self._store, self._history.retention)
+                self._follower.damage = await self._chain.source.scrub_rounds(
+                    self._chain.slicing, last_round, self._chain.missing_rounds, self._history.is_deleted
+                )
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
 
     async def _require_ready(self, record: Record | None) -> None:
@@ -87,13 +101,36 @@ class Replica(Service):
         _logger.warning("the operator resumes the run from round %d", max(resumption.last_round, 0))
         return True
 
+    async def _handle_retain(self, call: Call, retention: Retention) -> bool:
+        await self._require_ready(None)
+        with contextlib.suppress(OSError):
+            return await self._history.adopt_retention(retention)
+        return False
+
     async def _handle_add_revoked(self, call: Call, workers: frozenset[int]) -> bool:
         await self._require_ready(None)
         await self._follower.add_decisions(workers, NO_RESUMPTION)
         return True
 
+    async def _handle_add_filter(self, call: Call) -> bool:
+        """Stores the rule state of a round that this replica has committed."""
+        round_number, attempt, _ = call.parse_blob()
+        committed = AttemptId(round_number, attempt)
+        rule_state = await call.read_body()
+        await self._require_ready(None)
+
+        async def store_rule_state() -> None:
+            chain = self._chain
+            if round_number > chain.head_round or (await chain.source.read_record(round_number)).commit.id != committed:
+                raise UnavailableError(f"{self.name} has not stored attempt {attempt} of round {round_number}")
+            await asyncio.to_thread(chain.filter_files.add_committed, committed, rule_state)
+
+        await self._follower.change_chain(store_rule_state)
+        return True
+
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:
-        self._store.append_timings(timings)
+        with contextlib.suppress(OSError):  # The next write of a round reports a full disk.
+            self._store.append_timings(timings)
         return True
 
     async def _handle_initialize(self, call: Call, record: Record) -> PrepareReply:
@@ -116,23 +153,29 @@ class Replica(Service):
 
     async def _handle_prepare(self, call: Call, request: PrepareRequest) -> PrepareReply:
         await self._require_ready(request.parent)
+        self._history.yield_to_round(request.parent.round + 1)
         if self._chain.head is None:
             await self._follower.change_chain(lambda: self._follower.advance_chain(request.parent))
-        slicing = self._chain.slicing
-
-        async def fetch_candidate(index: int) -> Bytes:
-            payload = np.empty(slicing.get_aggregate_size(index), np.uint8)
-            path = routes.CANDIDATE.get_path(request.parent.round + 1, request.attempt, index)
-            await self.transport.fetch_into(request.aggregators[index], path, slicing.order_by_segment(index, payload))
-            return payload
-
-        payloads = await gather_all(map(fetch_candidate, slicing.indices))
+        incoming = IncomingAggregate(self._chain.slicing)
+        await race(incoming.fetch_slices(self.transport, request), self._derive_while_fetching(request, incoming))
 
         async def prepare() -> PrepareReply:
             await self._follower.advance_chain(request.parent)
-            return await self._chain.prepare_candidate(request, payloads)
+            return await self._chain.prepare_candidate(request, incoming.payloads)
 
         return await self._follower.change_chain(prepare)
+
+    async def _derive_while_fetching(self, request: PrepareRequest, incoming: IncomingAggregate) -> None:
+        """Never returns. It takes the chain's lock for one batch at a time, so a stalled fetch blocks no other call."""
+        segment_counts = list(incoming.segment_counts)
+        while True:
+            while incoming.segment_counts == segment_counts:
+                await incoming.changed.wait()
+            segment_counts = list(incoming.segment_counts)
+            await self._follower.change_chain(
+                functools.partial(self._chain.derive_segments, request, incoming.payloads, segment_counts),
+                is_write=False,
+            )
 
     async def _handle_commit(self, call: Call, record: Record) -> bool:
         await self._require_ready(record)

@@ -1,5 +1,6 @@
 """Makes BatchNorm layers train on the fleet's statistics, which under label skew differ from a batch's."""
 
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import Any
 
@@ -11,6 +12,7 @@ from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
 from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.worker.torch.sync_batch_norm import create_synchronized_function
 
 
 class FleetBatchNorm:
@@ -19,7 +21,10 @@ class FleetBatchNorm:
     A layer in evaluation mode is not affected, and the buffers of one that stays in it are not changed.
     """
 
-    def __init__(self, model: nn.Module, local_steps: int) -> None:
+    def __init__(
+        self, model: nn.Module, local_steps: int, average_over_ranks: Callable[[Doubles], Doubles] = np.asarray
+    ) -> None:
+        self._average_over_ranks = average_over_ranks
         self._model = model
         self._layers: list[Any] = list(filter(is_batch_norm, model.modules()))
         self._channel_counts = [len(layer.running_mean) for layer in self._layers]
@@ -30,7 +35,7 @@ class FleetBatchNorm:
         self._recorded_step_count = 0
         self._next_step_count = 0
 
-    def begin_round(self, round_number: int, learning_rate: float) -> None:
+    def begin_round(self, round_number: int, learning_rate: float, step_damping: float = 0.0) -> None:
         """Starts from the model's buffers, which must be the committed ones."""
         # Moving or casting a model replaces its buffers.
         means = [mean for mean, _ in self._get_buffers()]
@@ -39,7 +44,7 @@ class FleetBatchNorm:
         for normalizer in self._normalizers:
             torch._foreach_zero_([normalizer.mean, normalizer.variance, normalizer.batch_count])
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
-        self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
+        self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts, step_damping)
         self._prepare_steps(0)
 
     def record_steps(self, step_count: int) -> bool:
@@ -71,7 +76,9 @@ class FleetBatchNorm:
         self._normalizers = []
         handlers = {}
         for layer, mean in zip(self._layers, means, strict=True):
-            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate)
+            normalizer = Normalizer(
+                mean, layer.eps, self.statistics.averaging_rate, create_synchronized_function(layer)
+            )
             self._normalizers.append(normalizer)
             handlers[layer] = normalizer.normalize
         self._redirection.enter_context(redirect_calls(self._model, handlers))
@@ -85,6 +92,7 @@ class FleetBatchNorm:
         values = _gather(
             [[normalizer.mean, normalizer.variance, normalizer.batch_count] for normalizer in self._normalizers]
         )
+        values = self._average_over_ranks(values)  # All ranks of a worker must decide alike.
         batch_counts: Doubles = values[2]
         self.statistics.record(step_count, values[:2], batch_counts)
         return batch_counts
@@ -92,16 +100,22 @@ class FleetBatchNorm:
     def _prepare_steps(self, step_count: int) -> None:
         self._recorded_step_count = step_count
         self._next_step_count = self.statistics.get_next_step_count(step_count)
-        parts = torch.from_numpy(self.statistics.compute_coefficients()).split(self._channel_counts, dim=1)
+        parts = self._split_on_device(self.statistics.compute_coefficients())
         for normalizer, part in zip(self._normalizers, parts, strict=True):
             torch._foreach_copy_(normalizer.coefficients, part.unbind())
 
     def _store_buffers(self, statistics: Doubles) -> None:
         parts = np.split(statistics, np.cumsum(self._channel_counts[:-1], dtype=np.int64), axis=1)
-        for buffers, part in zip(self._get_buffers(), parts, strict=True):
+        device_parts = self._split_on_device(statistics)
+        for buffers, part, device_part in zip(self._get_buffers(), parts, device_parts, strict=True):
             if np.isfinite(part).all():
-                for buffer, values in zip(buffers, torch.from_numpy(part), strict=True):
+                for buffer, values in zip(buffers, device_part, strict=True):
                     buffer.copy_(values)
+
+    def _split_on_device(self, values: Doubles) -> Sequence[Tensor]:
+        """Returns each layer's columns, with one transfer to the device."""
+        joined = torch.from_numpy(values).to(self._normalizers[0].mean)
+        return torch.split(joined, self._channel_counts, dim=1)
 
 
 def _gather(tensors_by_layer: list[list[Tensor]]) -> Doubles:

@@ -10,6 +10,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.sync_batch_norm import get_redirectable_bases
 
 Handler = Callable[[Tensor, Tensor | None, Tensor | None], Tensor]
 """Takes the input, the gain and the bias."""
@@ -102,7 +103,7 @@ def _create_redirected_class(layer: nn.Module, handler: Handler) -> type[nn.Modu
         "__module__": original.__module__,
         "__jit_unused_properties__": ["running_mean"],
     }
-    return type(original.__name__, (original,), members)
+    return type(original.__name__, get_redirectable_bases(original), members)
 
 
 def _list_scripted_modes(module: nn.Module) -> list[bool | None]:

@@ -9,12 +9,15 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from pullpush.worker.array_worker import ArrayWorker
-from pullpush.worker.torch.tensors import convert_to_tensor, get_learning_rate, get_tensors
+from pullpush.protocol.layout import Layout
+from pullpush.worker.torch.tensors import get_learning_rate, get_tensors
+from pullpush.worker.torch.transfer import get_parameter_view
 
 
 @dataclass
-class _Group:
+class ParameterGroup:
+    """The synchronized parameters of one of the optimizer's groups."""
+
     options: dict[str, Any]
     names: list[str]
     parameters: list[Tensor]
@@ -25,27 +28,27 @@ class _Group:
 class DriftCorrection:
     """One round's drift correction, and the learning rates summed over its steps."""
 
-    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, worker: ArrayWorker) -> None:
+    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, layout: Layout, values: Tensor) -> None:
         tensors = get_tensors(model)
-        specs = {id(tensors[spec.name]): spec for spec in worker.layout.get_specs("parameter")}
+        specs = {id(tensors[spec.name]): spec for spec in layout.get_specs("parameter")}
         self._names = [spec.name for spec in specs.values()]
-        self._groups = []
+        self.groups = []
         for options in optimizer.param_groups:
-            group = _Group(options, names=[], parameters=[], corrections=[])
+            group = ParameterGroup(options, names=[], parameters=[], corrections=[])
             for parameter in options["params"]:
                 if spec := specs.pop(id(parameter), None):
-                    correction = convert_to_tensor(worker.layout.get_view(spec, worker.correction))
+                    correction = get_parameter_view(layout, spec, values)
                     if correction.device != parameter.device or correction.stride() != parameter.stride():
                         correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
                     group.names.append(spec.name)
                     group.parameters.append(parameter)  # not detached: a step may replace its `data`
                     group.corrections.append(correction)
             if group.names:
-                self._groups.append(group)
+                self.groups.append(group)
 
     def apply_step(self) -> None:
         """Adds each group's current learning rate times the correction to its parameters."""
-        for group in self._groups:
+        for group in self.groups:
             learning_rate = get_learning_rate(group.options)
             group.learning_rate_sum += learning_rate
             with torch.no_grad():
@@ -53,5 +56,5 @@ class DriftCorrection:
 
     def get_learning_rate_sums(self) -> dict[str, float]:
         """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""
-        sums = {name: group.learning_rate_sum for group in self._groups for name in group.names}
+        sums = {name: group.learning_rate_sum for group in self.groups for name in group.names}
         return dict.fromkeys(self._names, 0.0) | sums

@@ -13,7 +13,14 @@ class Normalizer:
     The output depends on no state that a forward pass changes, so activation checkpointing recomputes it exactly.
     """
 
-    def __init__(self, running_mean: Tensor, epsilon: float, averaging_rate: float) -> None:
+    def __init__(
+        self,
+        running_mean: Tensor,
+        epsilon: float,
+        averaging_rate: float,
+        synchronized_function: Callable[..., Tensor] | None = None,
+    ) -> None:
+        self._synchronized_function = synchronized_function
         self.epsilon = epsilon
         self.averaging_rate = averaging_rate
         self._zeros = torch.zeros_like(running_mean, dtype=torch.promote_types(running_mean.dtype, torch.float32))
@@ -27,7 +34,7 @@ class Normalizer:
         bias = self._zeros if bias is None else bias
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
-        if is_plain or inputs.device != self.mean.device:
+        if is_plain or self._synchronized_function or inputs.device != self.mean.device:
             return self._normalize_plainly(inputs, gain, bias)
         apply: Callable[..., Tensor] = _Normalization.apply
         return apply(inputs, gain, bias, self)
@@ -39,7 +46,8 @@ class Normalizer:
             tensor.to(inputs.device) for tensor in tensors
         )
         batch_count.add_(1)
-        outputs = nn.functional.batch_norm(
+        batch_norm = self._synchronized_function or nn.functional.batch_norm
+        outputs = batch_norm(
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )
         return outputs + inputs * _align_channels(gain * input_scale, inputs)

@@ -11,10 +11,12 @@ from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
+from pullpush.worker.torch.schedule_digest import compute_digest, describe_schedule
 from pullpush.worker.torch.schedule_fit import MIN_RATE
-from pullpush.worker.torch.tensors import get_learning_rate
+from pullpush.worker.torch.tensors import get_learning_rate, read_number
 
 _MAX_IRREGULAR_STEP_COUNT = 8
+_RATE_NAME = "learning rate"
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
 
@@ -23,7 +25,8 @@ class Schedule:
 
     Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select it:
     one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
-    scheduler that does not fit the run or is more than a round ahead of it, and a rate that the loop assigns.
+    scheduler that does not fit the run or is more than a round ahead of it, and a rate, a momentum or a weight
+    decay that the loop assigns, unless `may_assign_options`. A step is `calls_per_step` positions.
     """
 
     def __init__(
@@ -33,7 +36,10 @@ class Schedule:
         unit: SchedulerUnit | None,
         rounds: int,
         local_steps: int,
+        calls_per_step: int = 1,
     ) -> None:
+        local_steps *= calls_per_step
+        self._calls_per_step = calls_per_step
         self._unit = select_unit(scheduler, unit, rounds, local_steps)
         if not isinstance(scheduler, LRScheduler):
             scheduler = _create_scheduler(optimizer, scheduler)
@@ -48,7 +54,12 @@ class Schedule:
         self._call_count = 0
         self._irregular_step_count = 0
         self._round_state: Any = None
-        self._rates: list[float] = []
+        self._options: list[dict[str, float]] = []
+        self._initial_group_count = len(optimizer.param_groups)
+        self._description: list[float] | None = None
+        self._has_assigned_options = False
+        self.may_assign_options = False
+        """Whether the loop has read the run's step count, from which it may compute options."""
         self._scheduler_class: Any = type(scheduler)
         if scheduler:
             # An instance attribute would end up in the scheduler's state dict, so `step` is replaced in a subclass.
@@ -64,7 +75,7 @@ class Schedule:
         """Sets the rates for the first step of a round, which may be the current round again."""
         if not self._scheduler:
             check_scheduler(self._optimizer, None, None)  # The script may have created one after the Worker.
-            self._record_rates()
+            self._record_options()
             return
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = _get_position(self._scheduler)
@@ -77,18 +88,43 @@ class Schedule:
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
             self._advance_scheduler(position)
         self._save_round_state(self._scheduler)
-        self._record_rates()
+        self._record_options()
 
-    def check_rates(self) -> None:
-        """Call after each batch. Raises ConfigError if a rate is no longer the one that this schedule set."""
-        # The loop may add a group, whose rate is recorded at the next step.
-        for index, (expected, actual) in enumerate(zip(self._rates, self._get_rates(), strict=False)):
-            if actual != expected:
-                raise ConfigError(
-                    f"the loop or a second scheduler changed the learning rate of group {index} from {expected:g} to "
-                    f"{actual:g}, so a worker that restarts or stops early would differ from the others; pass the "
-                    'schedule to Worker instead, as in scheduler=lambda step: factor, scheduler_unit="step"'
-                )
+    def check_options(self) -> None:
+        """Call after each batch. Raises ConfigError if the loop has assigned an option that it may not assign."""
+        # The loop may add a group, whose options are recorded at the next step.
+        for index, (expected, group) in enumerate(zip(self._options, self._optimizer.param_groups, strict=False)):
+            for name, actual in _read_options(group).items():
+                if actual == expected.get(name, actual):
+                    continue
+                if not self.may_assign_options or (name == _RATE_NAME and self._scheduler):
+                    raise ConfigError(
+                        f"the loop or a second scheduler changed the {name} of group {index} from {expected[name]:g} "
+                        f"to {actual:g}, so a worker that restarts or stops early would differ from the others; "
+                        "compute it from worker.global_step, or leave it to the scheduler that is passed to Worker"
+                    )
+                self._has_assigned_options = True
+
+    def compute_digest(self) -> str:
+        """Call after a round's first step. Returns a text that is equal on all workers with the same schedule.
+
+        Rates are relative to the initial rate, which may depend on a worker's batch size. The text is empty if there
+        is no schedule, and while a scheduler from a checkpoint is ahead of the round.
+        """
+        values = []
+        if self._scheduler and self._position == self._schedule_round * self._get_round_length():
+            if self._description is None:
+                self._description = describe_schedule(self._scheduler, self._rounds * self._get_round_length())
+            values += self._description
+        elif self._scheduler or not self._has_assigned_options:
+            return ""
+        for group in self._optimizer.param_groups[: self._initial_group_count]:
+            options = _read_options(group)
+            initial_rate = read_number(group.get("initial_lr") or get_learning_rate(self._optimizer.defaults))
+            values.append(options.pop(_RATE_NAME) / (initial_rate or 1))
+            if not self._scheduler:
+                values += options.values()
+        return compute_digest(values)
 
     def infer_unit(self, batch_step_count: int = 1) -> bool:
         """Call after each batch that had optimizer steps. Returns True when the unit changes to steps."""
@@ -102,7 +138,7 @@ class Schedule:
             check_fit(self._scheduler, self._unit, self._rounds, self._local_steps)
             self._check_position()
             return self._unit == "step"
-        if call_count == batch_step_count:
+        if call_count == batch_step_count * self._calls_per_step:
             self._irregular_step_count = 0
         else:
             self._irregular_step_count += 1
@@ -118,8 +154,8 @@ class Schedule:
     def begin_step(self, step_count: int) -> None:
         """Sets the rates for the step that follows `step_count` steps of the current round."""
         if self._scheduler and self._unit == "step":
-            self._advance_scheduler(self._schedule_round * self._local_steps + step_count)
-        self._record_rates()
+            self._advance_scheduler(self._schedule_round * self._local_steps + step_count * self._calls_per_step)
+        self._record_options()
 
     def _save_round_state(self, scheduler: LRScheduler) -> None:
         """Saves the state at the start of a round, because a scheduler cannot step back when that round is repeated."""
@@ -136,12 +172,10 @@ class Schedule:
             group.update(options)
         self._position = self._round_position
 
-    def _get_rates(self) -> list[float]:
-        return [get_learning_rate(group) for group in self._optimizer.param_groups]
-
-    def _record_rates(self) -> None:
-        self._rates = self._get_rates()
-        for index, rate in enumerate(self._rates):
+    def _record_options(self) -> None:
+        self._options = list(map(_read_options, self._optimizer.param_groups))
+        for index, options in enumerate(self._options):
+            rate = options[_RATE_NAME]
             if not MIN_RATE <= rate < math.inf:
                 raise ConfigError(
                     f"the learning rate of group {index} is {rate:g} after {self._position:,} {self._unit or 'round'}s "
@@ -172,6 +206,17 @@ class Schedule:
         while self._position < position:
             self._scheduler_class.step(self._scheduler)
             self._position += 1
+
+
+def _read_options(group: dict[str, Any]) -> dict[str, float]:
+    """Returns the options that scripts schedule. Some optimizers keep their own state under other keys."""
+    options = {_RATE_NAME: get_learning_rate(group)}
+    for name in ("momentum", "weight_decay"):
+        if isinstance(value := group.get(name), int | float | torch.Tensor):
+            options[name] = read_number(value)
+    for index, beta in enumerate(group.get("betas") or ()):
+        options[f"betas[{index}]"] = read_number(beta or 0)
+    return options
 
 
 def _create_scheduler(optimizer: torch.optim.Optimizer, function: Callable[[int], float] | None) -> LRScheduler | None:

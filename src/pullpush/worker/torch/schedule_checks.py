@@ -1,12 +1,13 @@
 """Validates a script's schedulers before the worker joins, and selects the unit that a scheduler counts."""
 
 from collections.abc import Callable
-from typing import Literal
+from typing import Any, Literal
 
 import torch
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from pullpush.errors import ConfigError
+from pullpush.worker.integrations.accelerate import unwrap_optimizer
 from pullpush.worker.torch.instances import find_instances
 from pullpush.worker.torch.schedule_fit import find_mismatch, is_sized_for
 from pullpush.worker.torch.tensors import list_optimizer_parameters
@@ -15,6 +16,7 @@ Scheduler = LRScheduler | Callable[[int], float]
 SchedulerUnit = Literal["round", "step"]
 
 _PLATEAU_MESSAGE = "ReduceLROnPlateau follows a local metric, so workers would disagree; use a fixed schedule"
+_UNPASSED_MESSAGE = "the optimizer has a scheduler; pass it as scheduler=, or a restarted worker repeats it"
 _SIZE_ADVICE = (
     "size the scheduler from pullpush.load_worker_config().run, or, if this is intended, pass a function as scheduler="
 )
@@ -25,26 +27,33 @@ def check_scheduler(optimizer: torch.optim.Optimizer, scheduler: Scheduler | Non
     if unit not in (None, "round", "step"):
         raise ConfigError(f'scheduler_unit = {unit!r}; use "round" or "step"')
     if scheduler is None:
-        if any("initial_lr" in group for group in optimizer.param_groups):
-            raise ConfigError("the optimizer has a scheduler; pass it as scheduler=, or a restarted worker repeats it")
+        # A group's "initial_lr" proves nothing: a loop that assigns the rate may keep its base rate there.
+        if hasattr(optimizer.step, "_wrapped_by_lr_sched"):
+            raise ConfigError(_UNPASSED_MESSAGE)
     elif isinstance(scheduler, ReduceLROnPlateau):
         raise ConfigError(_PLATEAU_MESSAGE)
     elif not callable(scheduler) and not isinstance(scheduler, LRScheduler):
-        raise ConfigError(f"scheduler is a {type(scheduler).__name__}; pass an LRScheduler or a function of the round")
-    elif getattr(scheduler, "optimizer", optimizer) is not optimizer:
+        raise ConfigError(
+            f"scheduler is a {type(scheduler).__name__}; pass a scheduler of torch or timm, or a function"
+        )
+    elif unwrap_optimizer(getattr(scheduler, "optimizer", optimizer)) is not optimizer:
         raise ConfigError("scheduler belongs to another optimizer than the one passed to Worker")
 
 
-def check_other_schedulers(model: torch.nn.Module, optimizer: torch.optim.Optimizer) -> None:
+def check_other_schedulers(
+    model: torch.nn.Module, optimizer: torch.optim.Optimizer, passed: Scheduler | None, timm_schedulers: list[Any]
+) -> None:
     """Raises ConfigError for a scheduler that the worker cannot position, and that would first act in mid-run."""
     optimizer_ids = _get_parameter_ids(optimizer)
     trainable_ids = {id(parameter) for parameter in model.parameters() if parameter.requires_grad}
-    for scheduler in find_instances(LRScheduler):
-        other_optimizer = getattr(scheduler, "optimizer", None)
+    for scheduler in find_instances(LRScheduler) + timm_schedulers:
+        other_optimizer = unwrap_optimizer(getattr(scheduler, "optimizer", None))
         if not other_optimizer:
             continue
         if other_optimizer is optimizer and isinstance(scheduler, ReduceLROnPlateau):
             raise ConfigError(_PLATEAU_MESSAGE)
+        if other_optimizer is optimizer and passed is None:
+            raise ConfigError(_UNPASSED_MESSAGE)
         other_ids = _get_parameter_ids(other_optimizer)
         if other_ids & trainable_ids and other_ids.isdisjoint(optimizer_ids):
             raise ConfigError(

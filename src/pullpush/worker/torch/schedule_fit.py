@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+from collections.abc import Callable
 
 import numpy as np
+from torch.optim import Optimizer
 from torch.optim import lr_scheduler as schedulers
 from torch.optim.lr_scheduler import LRScheduler
 
@@ -16,7 +18,17 @@ _MAX_ZERO_RATE_FRACTION = 0.1
 _EARLY_FRACTION = 0.1
 _MIN_EARLY_FACTOR = 0.011
 """A stepwise or exponential decay must still be above this factor after _EARLY_FRACTION of the run."""
+_MAX_FLOOR_FRACTION = 0.5
+"""A decay that ends within _EARLY_FRACTION of the run must stay above this part of its peak."""
 _SAMPLE_COUNT = 201
+
+
+class SizedLambdaLR(schedulers.LambdaLR):
+    """A decay whose length is known, and that stays at its last factor."""
+
+    def __init__(self, optimizer: Optimizer, functions: list[Callable[[int], float]], length: int) -> None:
+        super().__init__(optimizer, functions)
+        self.length = length
 
 
 def get_length(scheduler: LRScheduler) -> int | None:
@@ -65,6 +77,10 @@ def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None =
             if mismatch := find_mismatch(part, run_length, phase):
                 return mismatch
         return None
+    if isinstance(scheduler, SizedLambdaLR):
+        end = scheduler.length
+        is_unfit = _exceeds_zero_rate_limit(run_length - end, run_length) or _exceeds_length_limit(end, run_length)
+        return f"the scheduler's length is {end:,}" if is_unfit else None
     if isinstance(scheduler, schedulers.LambdaLR):
         return _find_function_mismatch(scheduler, run_length, phase)
     if (length := get_length(scheduler)) is not None:
@@ -75,8 +91,9 @@ def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None =
 def _find_length_mismatch(scheduler: LRScheduler, length: int, run_length: int, phase: range) -> str | None:
     end = phase.start + length
     if isinstance(scheduler, schedulers.LinearLR | schedulers.PolynomialLR):
-        ends_at_zero = getattr(scheduler, "end_factor", 0) == 0
-        is_too_short = ends_at_zero and _exceeds_zero_rate_limit(phase.stop - end, run_length)
+        floor = getattr(scheduler, "end_factor", 0) / getattr(scheduler, "start_factor", 1)
+        is_too_short = floor == 0 and _exceeds_zero_rate_limit(phase.stop - end, run_length)
+        is_too_short |= phase.stop == run_length and _is_early_floor(end, floor, run_length)
     else:
         # Past its length, a cosine rises again and a one-cycle schedule raises ValueError.
         is_too_short = end < phase.stop - 1
@@ -134,7 +151,39 @@ def _find_function_mismatch(scheduler: schedulers.LambdaLR, run_length: int, pha
         return f"LambdaLR's factor is 0 from about {end:,} on"
     if len(factors) > 2 and (np.diff(factors) > 0).all():
         return f"LambdaLR's warm-up has not ended at {run_length - 1:,}"
+    return _find_early_end(scheduler, run_length, phase)
+
+
+def _find_early_end(scheduler: schedulers.LambdaLR, run_length: int, phase: range) -> str | None:
+    """Detects a decay that ends early at a floor, or a cosine that rises again after its end."""
+    # Evenly spaced samples would miss a decay that is sized in rounds and counts steps.
+    positions = np.unique(np.geomspace(1, len(phase), 5 * _SAMPLE_COUNT).round().astype(int)) - 1
+    factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+    slopes = np.diff(factors)
+    if not (slopes < 0).any():
+        return None
+    peak_index = int((slopes < 0).argmax())
+    rises = np.flatnonzero(slopes[peak_index:] > 0)
+    if len(rises) == 0:
+        end = phase.start + int(positions[np.flatnonzero(slopes)[-1] + 1])
+        if _is_early_floor(end, factors[-1] / factors[peak_index], run_length):
+            return f"LambdaLR's factor stays at {factors[-1]:.3g} from about {end:,} on"
+        return None
+    end = int(positions[peak_index + rises[0]])
+    distance = max(1, (end - int(positions[peak_index])) // 10)
+    if end + 2 * distance >= len(phase) or not _exceeds_zero_rate_limit(len(phase) - end, run_length):
+        return None
+    before, after, later = (
+        _get_factor(scheduler, end + multiple * distance) - _get_factor(scheduler, end) for multiple in (-1, 1, 2)
+    )
+    # A cosine is symmetric and quadratic around its minimum, unlike a restart or a triangular cycle.
+    if before / 2 < after < 2 * before and later > 2.5 * after:
+        return f"LambdaLR's cosine ends at about {phase.start + end:,} and then rises again"
     return None
+
+
+def _is_early_floor(end: int, floor_fraction: float, run_length: int) -> bool:
+    return end < _EARLY_FRACTION * run_length and floor_fraction < _MAX_FLOOR_FRACTION
 
 
 def _is_decay_to_zero(scheduler: schedulers.LambdaLR, run_length: int) -> bool:

@@ -27,18 +27,22 @@ class StallDetector:
     def count_batch(self) -> bool:
         """Call after a batch without a step. Returns whether the round may end: not while a gradient accumulates."""
         self._batch_count += 1
-        if self._batch_count > _MAX_BATCH_COUNT:
-            raise RunFailedError(
-                f"worker {self._worker_index} took no optimizer step in {_MAX_BATCH_COUNT} batches; the loop steps "
-                "another optimizer or accumulates more batches than that, or a gradient scaler skips every step "
-                "because the loss is not finite"
-            )
+        self.check_batch_count(self._batch_count)
         if self._batch_count % (_CHECK_INTERVAL // 2) != 0:
             return False
         norm = self._measure_gradient_norm()
         is_accumulating = math.isfinite(norm) and norm not in (0, self._previous_norm)
         self._previous_norm = norm
         return self._batch_count % _CHECK_INTERVAL == 0 and not is_accumulating
+
+    def check_batch_count(self, batch_count: int) -> None:
+        """Raises RunFailedError if `batch_count` batches in a row without a step are too many."""
+        if batch_count > _MAX_BATCH_COUNT:
+            raise RunFailedError(
+                f"worker {self._worker_index} took no optimizer step in {_MAX_BATCH_COUNT} batches; the loop steps "
+                "another optimizer or accumulates more batches than that, or a gradient scaler skips every step "
+                "because the loss is not finite"
+            )
 
     def _measure_gradient_norm(self) -> float:
         gradients = [parameter.grad for parameter in list_optimizer_parameters(self._optimizer)]

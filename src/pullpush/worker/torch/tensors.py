@@ -1,4 +1,4 @@
-"""Moves a module's tensors to and from the flat arrays."""
+"""Lists and describes a module's tensors, and converts them to arrays."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -6,14 +6,18 @@ from typing import Any
 import ml_dtypes
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
+from torch.utils.weak import WeakTensorKeyDictionary
 
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, Kind, Layout, TensorSpec, remove_compile_prefixes
-from pullpush.worker.array_worker import ArrayWorker
+
+_device_numbers = WeakTensorKeyDictionary()
+"""The version and the value of each tensor that `read_number` has read."""
 
 
-class _TensorsByName(dict[str, Tensor]):
+class TensorsByName(dict[str, Tensor]):
     """Also finds a tensor under a stored name that has compile prefixes."""
 
     def __missing__(self, stored_name: str) -> Tensor:
@@ -25,7 +29,7 @@ class _TensorsByName(dict[str, Tensor]):
 def get_tensors(model: nn.Module) -> dict[str, Tensor]:
     """Returns the live entries of the state dict, under the names that they have without `torch.compile`."""
     entries = model.state_dict(keep_vars=True).items()
-    return _TensorsByName({remove_compile_prefixes(name): tensor for name, tensor in entries})
+    return TensorsByName({remove_compile_prefixes(name): tensor for name, tensor in entries})
 
 
 def is_parameter(tensor: Tensor) -> bool:
@@ -40,6 +44,8 @@ def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
     for name, tensor in tensors.items():
         if not isinstance(tensor, Tensor) or tensor.layout != torch.strided or tensor.is_meta:
             raise ConfigError(f"state dict entry {name!r} is not a dense tensor with data, so it cannot be averaged")
+        if hasattr(tensor, "device_mesh"):
+            raise ConfigError(f"{name!r} is sharded (FSDP or tensor parallelism); use DistributedDataParallel")
         if nn.parameter.is_lazy(tensor):
             raise ConfigError(f"{name!r} is uninitialized; run one forward pass before creating the Worker")
         kind: Kind = "buffer"
@@ -47,14 +53,13 @@ def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
             kind = "parameter" if tensor.requires_grad else "constant"
         dtype = str(tensor.dtype).removeprefix("torch.")
         shape = tuple(tensor.shape)
-        storage_key: object = name  # Empty tensors share a data pointer without being tied.
+        storage_key: object = id(tensor)  # Empty tensors share a data pointer without being tied.
         if tensor.numel() > 0:
             storage_key = (tensor.device, tensor.data_ptr(), dtype, shape, tensor.stride())
-        first_spec = specs_by_storage.setdefault(storage_key, TensorSpec(name, dtype, shape, kind))
-        if first_spec.name == name:
-            specs.append(first_spec)
-        else:
-            specs.append(TensorSpec(name, dtype, shape, first_spec.kind, tied_to=first_spec.name))
+        allows_infinity = kind == "buffer" and tensor.is_floating_point() and bool(tensor.isinf().any())
+        spec = TensorSpec(name, dtype, shape, kind, allows_infinity=allows_infinity)
+        first_spec = specs_by_storage.setdefault(storage_key, spec)
+        specs.append(spec if first_spec is spec else replace(first_spec, name=name, tied_to=first_spec.name))
     return Layout(specs).specs
 
 
@@ -63,9 +68,19 @@ def list_optimizer_parameters(optimizer: torch.optim.Optimizer) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
+def read_number(value: float | Tensor) -> float:
+    """Reads a tensor on a device only after it has changed, because each read makes the host wait for the device."""
+    if not isinstance(value, Tensor) or value.is_cpu:
+        return float(value)
+    if value not in _device_numbers or _device_numbers[value][0] != value._version:
+        _device_numbers[value] = value._version, float(value)
+    return float(_device_numbers[value][1])
+
+
 def get_learning_rate(group: Mapping[str, Any]) -> float:
     """Returns the learning rate of a parameter group, or zero if its optimizer has none."""
-    return float(group.get("lr") or 0)
+    rate = group.get("lr")
+    return 0.0 if rate is None else read_number(rate)
 
 
 def convert_to_array(tensor: Tensor) -> Array:
@@ -77,8 +92,10 @@ def convert_to_array(tensor: Tensor) -> Array:
 
 
 def convert_to_arrays(tensors: Mapping[str, Tensor]) -> dict[str, Array]:
-    """Applies `convert_to_array` to each entry of a state dict."""
-    return {name: convert_to_array(tensor) for name, tensor in tensors.items()}
+    """Applies `convert_to_array` to each entry of a state dict. Buffers are copied, or they could not be resized."""
+    return {
+        name: convert_to_array(tensor if is_parameter(tensor) else tensor.clone()) for name, tensor in tensors.items()
+    }
 
 
 def convert_to_tensor(array: Array) -> Tensor:
@@ -86,35 +103,3 @@ def convert_to_tensor(array: Array) -> Tensor:
     if array.dtype == ml_dtypes.bfloat16:
         return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(array)
-
-
-@torch.no_grad()
-def load_start(model: nn.Module, worker: ArrayWorker) -> None:
-    """Copies the worker's tensors into the module, in place, so that ties and the optimizer's references hold."""
-    tensors = get_tensors(model)
-    for spec in worker.layout.specs:
-        if spec.tied_to is None:
-            tensor = tensors[spec.name].copy_(convert_to_tensor(worker.tensors[spec.name]))
-            if spec.kind == "parameter" and tensor.element_size() < 4:  # rounding must not count as an update
-                convert_to_tensor(worker.layout.get_view(spec, worker.start)).copy_(tensor)
-
-
-@torch.no_grad()
-def store_local_model(model: nn.Module, worker: ArrayWorker) -> None:
-    """Copies the module's parameters and buffers into the worker's tensors."""
-    tensors = get_tensors(model)
-    synchronized_ids = {id(tensors[spec.name]) for spec in worker.layout.specs}
-    for name, tensor in tensors.items():
-        if is_parameter(tensor) and id(tensor) not in synchronized_ids:
-            raise ConfigError(
-                f"parameter {name!r} was added after Worker(), so it would be neither averaged nor exported; create it "
-                "before the Worker, with lr=0 until it should train"
-            )
-    for spec in worker.layout.get_specs("parameter") + worker.layout.get_specs("buffer"):
-        convert_to_tensor(worker.tensors[spec.name]).copy_(tensors[spec.name])
-    for spec in worker.layout.get_specs("constant"):
-        if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(worker.tensors[spec.name])):
-            raise ConfigError(
-                f"frozen parameter {spec.name!r} changed, but the run keeps its value of round 0; set requires_grad "
-                "before creating the Worker (with lr=0 until it should train), or register it as a buffer"
-            )

@@ -1,0 +1,19 @@
+# The baseline of `compare`
+
+`compare` needs every-step synchronization of a script that it may not change.
+
+| Option | Verdict |
+|---|---|
+| A run with one step per round | Not built. It equals synchronization only for SGD, not for Adam. It stores a model for every step, and a scheduler that counts rounds would decay too early. |
+| One worker with all shards | Not built. Only the script knows its shards and its batch size. |
+| The same rounds, with the gradients averaged over gloo before each step | Chosen. |
+
+The workers' models then stay identical, and settings that turn the method off make each round commit that model. Schedules, logs and the
+evaluator are the same in both runs. A test checks the result against one process that trains with Adam on the combined batches. `compare` itself
+checks that the workers' spread in round 1 is near zero, because a script on `ArrayWorker` would otherwise get plain averaging as its baseline.
+
+A new setting, `step_damping`, was on in the baseline of large runs for a few minutes, and the test was too small to see it. Another test now fails
+for any setting that the baseline does not decide.
+
+Measured on one machine, one seed, before step damping: `examples/fashion_mnist.py` with the defaults gave 88.78%, and 89.31% with synchronization.
+The baseline keeps the script's learning rate and has BatchNorm per worker, so it is weaker than the tuned one in docs/accuracy.md.
