@@ -2,7 +2,8 @@
 # ARGS goes to the demo or to pytest, as in `make demo ARGS="--rule mean"`.
 
 PYTHON ?= python3
-TORCH := torch==2.13.0
+# That release has no wheel for a later Python, which gets the newest torch that pyproject.toml allows.
+TORCH := torch==2.13.0; python_version < '3.15'
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 LOWEST := .venv-lowest

@@ -33,6 +33,10 @@ def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
         ('"a"', "1", "site`; put the value in quotes"),
         ("[[workers]]", "[workers]", r"as \[\[servers\]\] or \[\[workers\]\]"),
         ('"server-a"', '"server-a:7400"', r"servers\[0\].host = .*with no port"),
+        *(
+            ('"server-a"', f'"{host}"', r"servers\[0\].host = .*use a host name or an IP address")
+            for host in ("server-d..invalid", "a" * 64, "a." * 130 + "a", "1:2:3", "10.0.0.256", "10.0..1", "10.1")
+        ),
         ('"replica-0"', '"replica-0\\n"', r"servers\[2\].name`; use 1 to 50 lowercase"),
         ('"a"', '"a\\n"', r"servers\[0\].site`; use 1 to 50 lowercase"),
         ('"gpu-a1"', '""', r"workers\[0\].host = '' is not a host name"),
@@ -56,3 +60,9 @@ def test_mistake_is_refused_with_the_file_the_field_and_a_suggestion(tmp_path, o
 def test_stored_cluster_file_with_freeze_batch_norm_at_opens(tmp_path, fraction, expected):
     (tmp_path / "cluster.toml").write_text(SAMPLE.replace('rule = "spectral"', f"freeze_batch_norm_at = {fraction}"))
     assert Config.load(tmp_path / "cluster.toml").algorithm.batch_norm == expected
+
+
+@pytest.mark.parametrize("host", ["a", "node_1.example.invalid.", "a" * 63 + ".invalid", "10.0.0.1", "::1", "1a.b2"])
+def test_valid_server_host_is_accepted(tmp_path, host):
+    (tmp_path / "cluster.toml").write_text(SAMPLE.replace('"server-a"', f'"{host}"'))
+    assert Config.load(tmp_path / "cluster.toml").document.servers[0].host == host

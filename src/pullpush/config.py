@@ -1,6 +1,7 @@
 """The cluster file: one TOML document that describes a run, its servers and its workers."""
 
 import difflib
+import ipaddress
 import math
 import re
 import tomllib
@@ -28,7 +29,8 @@ Name = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?\Z")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Count = Annotated[int, Meta(ge=1)]
 
-_ADDRESS_PATTERN = re.compile(r"\w[\w.-]*|[\da-f]*:[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
+_HOST_NAME_PATTERN = re.compile(r"(?=.{1,254}\Z)\w[\w-]{0,62}(\.[\w-]{1,63})*\.?", re.ASCII)
+_IP_ADDRESS_PATTERN = re.compile(r"[\d.]+|[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
 _WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]*", re.ASCII)  # It names a bundle's directory.
 
 
@@ -225,7 +227,7 @@ class Config:
             if server.host in ("", "0.0.0.0", "::"):
                 return f'servers[{index}].host = "{server.host}" is not connectable; put a wildcard in listen_host'
             for field, host in (("host", server.host), ("listen_host", server.listen_host)):
-                if host is not None and not _ADDRESS_PATTERN.fullmatch(host):
+                if host is not None and not _is_valid_host(host):
                     return f"servers[{index}].{field} = {host!r}; use a host name or an IP address, with no port"
             if (server.role == "etcd") != (server.peer_port is not None):
                 return f'servers[{index}].peer_port: set it if, and only if, role = "etcd"'
@@ -235,6 +237,17 @@ class Config:
             if count > 1:
                 return f'servers: {count} servers have the {field} "{value}"; each needs its own'
         return None
+
+
+def _is_valid_host(host: str) -> bool:
+    """Returns whether the resolver and URLs accept `host`, as a name or an IP address."""
+    if not _IP_ADDRESS_PATTERN.fullmatch(host):
+        return _HOST_NAME_PATTERN.fullmatch(host) is not None
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
 
 
 def _upgrade_keys(document: dict[str, Any]) -> dict[str, Any]:

@@ -1,5 +1,7 @@
 """Model files. The safetensors library keeps metadata and tensors in an order that changes from call to call."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 import safetensors.numpy
@@ -40,3 +42,17 @@ def test_float64_parameter_that_overflows_float32_cannot_start_a_run(tmp_path):
     save_model(tmp_path / "model.safetensors", {"weight": np.array([1e300])})
     with pytest.raises(ConfigError, match=r"'weight'.* outside the range of float32"):
         load_initial_model(tmp_path / "model.safetensors")
+
+
+def test_loading_does_not_copy_the_tensors(tmp_path):
+    """HANG-27: the library's copy holds the GIL, so a leader that read a large model lost its lease."""
+    path = tmp_path / "model.safetensors"
+    save_model(path, {"weight": np.ones(2**22, np.float32)})
+    tracemalloc.start()
+    try:
+        tensors, _ = load_model(path)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert tensors["weight"].sum() == 2**22
+    assert peak_bytes < 1.5 * path.stat().st_size

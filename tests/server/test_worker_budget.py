@@ -274,3 +274,40 @@ def test_honest_workers_are_never_throttled(tmp_path, monkeypatch, slice_count, 
             assert client.get_manifest().slice_count == slice_count
         for server in (COORDINATOR, AGGREGATOR):
             assert [read_messages(cluster, server, worker) for worker in range(3)] == [[], [], []]
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        floods.format_upgrade(SUBSCRIBE_PATH).replace(b": ", b":"),
+        floods.format_upgrade(SUBSCRIBE_PATH).replace(b"Host", b"Content-Length: 6\r\nHost"),
+    ],
+    ids=["no-optional-spaces", "body"],
+)
+def test_frame_that_starts_with_the_upgrade_closes_the_connection(cluster, worker, head):
+    """SECURITY-1: the frame counter would start inside this ping, and take its payload for a length of 2^63."""
+
+    async def send_frame_header():
+        async with open_connection(cluster.config, worker, COORDINATOR) as (reader, writer):
+            writer.write(head + b"\x89\x8a" + bytes(4))
+            return await read_until_closed(reader)
+
+    assert asyncio.run(send_frame_header()) == b""
+
+
+def test_request_without_optional_spaces_is_served(cluster, worker):
+    async def send_requests():
+        async with open_connection(cluster.config, worker, COORDINATOR) as (reader, writer):
+            writer.write(format_request("/unknown").replace(b": ", b":"))
+            first_status, _ = await read_response(reader)
+            writer.write(floods.format_upgrade(SUBSCRIBE_PATH).replace(b": ", b":"))
+            return first_status, (await read_response(reader))[0]
+
+    assert asyncio.run(send_requests()) == (409, 101)
+
+
+@pytest.mark.parametrize("blob", ["0/" + "a" * 8160 + "/1e15", "0/" + "a" * 300 + "/0", "0/a/1e15"], ids=len)
+def test_malformed_blob_path_is_not_forwarded_to_the_replicas(cluster, worker, blob):
+    """SECURITY-4"""
+    status, body = asyncio.run(send_request(cluster.config, worker, AGGREGATOR, f"/aggregate/{blob}"))
+    assert (status, json.loads(body)[0]) == (409, "malformed")

@@ -1,6 +1,10 @@
 """Array types and the decorator shared by the Numba kernels."""
 
+import contextlib
+import inspect
+import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -19,6 +23,13 @@ GROUP_SIZE = 16
 """The length of a ByteGroup. A kernel that takes a group needs the GIL once for all of its arrays."""
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def _hash_source_files(function: Callable[..., Any]) -> int:
+    """Returns a checksum of this file and of the files of `function` and the compiled functions that it calls."""
+    callees: list[Any] = [function.__globals__.get(name) for name in function.__code__.co_names]
+    functions = [function, *(callee.py_func for callee in callees if hasattr(callee, "py_func"))]
+    return zlib.crc32(b"".join(Path(path).read_bytes() for path in (__file__, *map(inspect.getfile, functions))))
 
 
 def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
@@ -47,7 +58,14 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
             return cast(_Function, numba.njit(inline="always")(function))
         signature = tuple(argument_types[kind] for name, kind in function.__annotations__.items() if name != "return")
         fastmath = {"reassoc"} if reassociate else False
-        options: dict[str, Any] = {"nogil": True, "cache": True, "error_model": "numpy", "fastmath": fastmath}
+        options: dict[str, Any] = {"nogil": True, "error_model": "numpy", "fastmath": fastmath}
+        # Numba names cache files after the function. It would reuse the machine code of an earlier release's callee.
+        function.__qualname__ += f"_{_hash_source_files(function):x}"
+        with contextlib.suppress(Exception):  # A damaged cache file can raise anything while it is unpickled.
+            return cast(_Function, numba.njit([signature], cache=True, **options)(function))
+        with contextlib.suppress(Exception):  # The cache directory may be unwritable or full.
+            numba.njit(cache=True)(function).recompile()  # Empties the cache's index.
+            return cast(_Function, numba.njit([signature], cache=True, **options)(function))
         return cast(_Function, numba.njit([signature], **options)(function))
 
     return decorate

@@ -24,6 +24,20 @@ _SERVICES = {
     "replica": "pullpush.server.replica.service:Replica",
 }
 """A process imports only its own role, which saves a few MB."""
+_RESERVED_DESCRIPTORS = 64
+"""For files, the event loop and clients."""
+
+
+def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> None:
+    """Raises ConfigError if the server cannot hold one connection for each worker that it serves."""
+    server = config.servers[name]
+    worker_counts = {"coordinator": config.worker_count, "aggregator": config.worker_sites.count(server.site)}
+    required_count = worker_counts.get(server.role, 0) + 2 * len(config.servers) + _RESERVED_DESCRIPTORS
+    if max_descriptors < required_count:
+        raise ConfigError(
+            f"{name} needs at least {required_count} file descriptors, but the hard limit is {max_descriptors}; "
+            "raise it with `ulimit -Hn` or systemd's LimitNOFILE"
+        )
 
 
 def run_server(config: Config, name: str) -> None:
@@ -35,6 +49,7 @@ def run_server(config: Config, name: str) -> None:
     handler.addFilter(charge_log_record)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    _check_descriptor_limit(config, name, max_descriptors)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_descriptors, 1 << 20), max_descriptors))
     service_type: type[Service] = pkgutil.resolve_name(_SERVICES[config.servers[name].role])
     threadpool_limits(1)  # The matrices are small, and one thread keeps the weights reproducible.

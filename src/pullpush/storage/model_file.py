@@ -41,7 +41,7 @@ def save_model(
     layout = Layout(specs or describe_arrays(tensors))
     all_metadata = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
     arrays = {name: np.asarray(array, order="C") for name, array in tensors.items()}
-    header, data = _split_file(safetensors.numpy.save(arrays, all_metadata))
+    header, data = _split_file(np.frombuffer(safetensors.numpy.save(arrays, all_metadata), np.uint8))
     # The library writes metadata in a random order, and one model must always give the same bytes.
     text = msgspec.json.encode(header, order="sorted")
     text += b" " * (-len(text) % 8)
@@ -51,22 +51,28 @@ def save_model(
 def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
     """Returns a safetensors file's tensors in name order, and their specs if it has any. Refuses NaN and infinity."""
     try:
-        content = Path(path).read_bytes()
-        entries = safetensors.deserialize(content)
+        with open(path, "rb") as file:
+            content = np.fromfile(file, np.uint8)
+            # The library only validates the open file. Its copy of the tensors would hold the GIL for seconds.
+            with safetensors.safe_open(f"/dev/fd/{file.fileno()}", "numpy") as reader:
+                names = sorted(reader.keys())
     except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
+        raise ConfigError(f"{path}: {error.strerror or error}") from None
     except safetensors.SafetensorError as error:
         raise ConfigError(f"{path}: not a safetensors file: {error}") from None
+    header, data = _split_file(content)
     tensors = {}
-    for name, entry in sorted(entries):
+    for name in names:
+        entry = header[name]
         if entry["dtype"] not in _DTYPE_BY_CODE:
             raise ConfigError(f"{path}: tensor {name!r} has the unsupported dtype {entry['dtype']}")
-        tensors[name] = np.frombuffer(entry["data"], _DTYPE_BY_CODE[entry["dtype"]]).reshape(entry["shape"])
+        values = data[slice(*entry["data_offsets"])].view(_DTYPE_BY_CODE[entry["dtype"]])
+        tensors[name] = np.require(values, requirements=["ALIGNED"]).reshape(entry["shape"])
         if not np.isfinite(tensors[name]).all():
             raise ConfigError(
                 f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
             )
-    metadata = _split_file(content)[0].get("__metadata__") or {}
+    metadata = header.get("__metadata__") or {}
     if _SPECS_KEY not in metadata:
         return tensors, None
     try:
@@ -98,7 +104,7 @@ def load_initial_model(path: Path) -> tuple[dict[str, Array], Layout]:
     return tensors, layout
 
 
-def _split_file(content: bytes) -> tuple[dict[str, Any], Bytes]:
+def _split_file(content: Bytes) -> tuple[dict[str, Any], Bytes]:
     """Returns the header and the tensor data of a valid safetensors file."""
-    end = 8 + int.from_bytes(content[:8], "little")
-    return json.loads(content[8:end]), np.frombuffer(content, np.uint8, offset=end)
+    end = 8 + int.from_bytes(content[:8].tobytes(), "little")
+    return json.loads(content[8:end].tobytes()), content[end:]

@@ -17,6 +17,7 @@ from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.transport.config_reload import watch_cluster_file
 from pullpush.transport.credentials import Identity, create_tls_context
+from pullpush.transport.resolver import HostResolver
 from pullpush.transport.sockets import create_client_socket
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
 
@@ -55,6 +56,7 @@ class Transport:
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity),
             limit=0,
+            resolver=HostResolver(),
             keepalive_timeout=300,
             socket_factory=create_client_socket,
         )
@@ -110,11 +112,17 @@ class Transport:
                 yield response
 
     async def call(
-        self, server: str, route: MessageRoute[Request, Reply], message: Request, *, idle_seconds: float | None = None
+        self,
+        server: str,
+        route: MessageRoute[Request, Reply],
+        message: Request,
+        *,
+        headers: Mapping[str, str] | None = None,
+        idle_seconds: float | None = None,
     ) -> Reply:
         """Sends one message and returns the reply."""
         async with self.request(
-            server, route.get_path(), msgspec.msgpack.encode(message), idle_seconds=idle_seconds
+            server, route.get_path(), msgspec.msgpack.encode(message), headers=headers, idle_seconds=idle_seconds
         ) as response:
             return route.decode_reply(await response.read())
 

@@ -11,6 +11,7 @@ from yarl import URL
 
 from pullpush.config import ServerSpec
 from pullpush.errors import UnavailableError
+from pullpush.transport.resolver import HostResolver
 
 
 class EtcdClient:
@@ -18,7 +19,7 @@ class EtcdClient:
 
     def __init__(self, context: ssl.SSLContext, timeout_seconds: float | None = None) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context),
+            connector=aiohttp.TCPConnector(ssl=context, resolver=HostResolver()),
             timeout=aiohttp.ClientTimeout(sock_connect=timeout_seconds, sock_read=timeout_seconds),
         )
 

@@ -75,7 +75,8 @@ class PeerConnection(TlsConnection):
         self._accounts = accounts
         self._context = contextvars.Context()
         self._refill_tasks: dict[Resource, asyncio.Task[None]] = {}
-        self._unrequested_bytes = 0
+        self._unrequested_data = bytearray()
+        self._expected_body_bytes = 0
         self._frame_counter: FrameCounter | None = None
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -93,16 +94,18 @@ class PeerConnection(TlsConnection):
         """Allows the bytes of a request that is being dispatched."""
         if "Transfer-Encoding" in request.headers:
             self._abort_worker("a chunked body")
-        head_size = len(f"{request.method} {request.raw_path} HTTP/1.1\r\n\r\n")
-        head_size += sum(len(name) + len(b": \r\n") + len(value) for name, value in request.raw_headers)
-        self._unrequested_bytes -= head_size + (request.content_length or 0)
-        if self._unrequested_bytes > 0:
+        if "Upgrade" in request.headers and request.content_length:  # aiohttp would parse the body as frames.
+            self._abort_worker("an upgrade with a body")
+        _, head_end, body = self._unrequested_data.lstrip(b"\r\n").partition(b"\r\n\r\n")
+        self._unrequested_data.clear()
+        self._expected_body_bytes = (request.content_length or 0) - len(body)
+        if not head_end or self._expected_body_bytes < 0:
             self._abort_worker("pipelined requests")
 
     def start_counting_frames(self) -> None:
         """Call it before the reply that upgrades the connection."""
         if self.budget:
-            if self._unrequested_bytes:  # The counter would start in the middle of a frame.
+            if self._unrequested_data:  # The counter would start in the middle of a frame.
                 self._abort_worker("data before the WebSocket handshake ended")
             self._frame_counter = FrameCounter()
             self._read_size = _WEBSOCKET_READ_SIZE
@@ -136,8 +139,10 @@ class PeerConnection(TlsConnection):
         if self._frame_counter:
             self._charge_budget("frames", sum(map(self._frame_counter.count_frames, records)))
         else:
-            self._unrequested_bytes += sum(map(len, records))
-            if self._unrequested_bytes > MAX_UNREQUESTED_BYTES:
+            for record in records:
+                self._unrequested_data += record[self._expected_body_bytes :]
+                self._expected_body_bytes = max(self._expected_body_bytes - len(record), 0)
+            if len(self._unrequested_data) > MAX_UNREQUESTED_BYTES:
                 return self._abort_worker("pipelined requests or an oversized request head")
         try:
             super()._deliver_records(records)

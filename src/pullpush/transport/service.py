@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import re
 import time
 from abc import ABC, abstractmethod
 from collections import Counter
@@ -35,6 +36,8 @@ MAX_WORKER_MESSAGE_BYTES = 1024
 WORKER_CHUNK_SIZE = 68 * 1024
 """Half a segment. Each connection buffers a chunk, and workers are many."""
 WORKER_BUFFER_SIZE = 32 * 1024
+_BLOB_PATTERN = re.compile(r"([0-9]{1,18})/([0-9A-Za-z][0-9A-Za-z-]{0,63})/([0-9]{1,9})")
+"""An aggregator forwards such a path under its own identity, which has no budget."""
 
 _logger = logging.getLogger(__name__)
 
@@ -65,10 +68,9 @@ class Call:
 
     def parse_blob(self) -> tuple[int, str, int]:
         """Returns the round, the attempt and the index that the path names."""
-        round_number, attempt, index = msgspec.convert(self.arguments, tuple[int, str, int], strict=False)
-        if round_number < 0 or index < 0 or not (attempt.isascii() and attempt.replace("-", "").isalnum()):
+        if not (match := _BLOB_PATTERN.fullmatch("/".join(self.arguments))):
             raise RefusedError("malformed", "the path must be /<kind>/<round>/<attempt>/<index>")
-        return round_number, attempt, index
+        return int(match[1]), match[2], int(match[3])
 
     async def send_payload(self, payload: Bytes | Stream) -> web.StreamResponse:
         """Answers with a binary body, and returns once it is sent."""
@@ -220,7 +222,10 @@ class Service(ABC):
             return web.Response(status=503, text=str(error))
         if isinstance(reply, web.StreamResponse):
             return reply
-        return web.Response(body=msgspec.msgpack.encode(reply))
+        body = msgspec.msgpack.encode(reply)
+        if connection.budget:
+            connection.budget.spend("sent bytes", len(body))
+        return web.Response(body=body)
 
     async def _handle_ping(self, call: Call, _: None) -> float:
         return time.time()

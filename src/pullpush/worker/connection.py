@@ -138,7 +138,8 @@ class Connection:
 
     async def _call_join(self, name: str, known: AttemptId | None = None) -> JoinReply:
         try:
-            return await self.transport.call(name, routes.JOIN, known, idle_seconds=5)
+            # An idle connection would cost the leader a second file descriptor for each worker.
+            return await self.transport.call(name, routes.JOIN, known, headers={"Connection": "close"}, idle_seconds=5)
         except RefusedError as error:
             if error.reason in _JOIN_ERRORS:
                 self.error = _JOIN_ERRORS[error.reason](error.detail)
