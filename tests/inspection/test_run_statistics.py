@@ -160,3 +160,25 @@ def test_report_is_self_contained_and_keeps_markup_as_text(tmp_path, round_count
     assert f"Run {MARKUP}" in page.text
     assert (f"{round_count} {MARKUP}" in page.text) == bool(round_count)
     assert [link[:5] for link in page.links] == ["data:"] * (3 if round_count else 0)
+
+
+def test_one_claimed_step_count_does_not_degrade_the_run():
+    """WRONG-19"""
+    statistics = create_statistics([dict.fromkeys(range(10), (1, 1))] * 30, ["a"] * 10)
+    records = statistics.records
+    records[1:] = [replace(record, commit=replace(record.commit, next_local_steps=4)) for record in records[1:]]
+    records[1] = replace(records[1], sealed=(SealedContribution(0, 500, 1, 1), *records[1].sealed[1:]))
+    assert summarize_statistics(statistics)["degradations"] == []
+
+
+@pytest.mark.parametrize(
+    ("site_size", "reason", "field"),
+    [(1, "non-finite", "warnings"), (2, "non-finite", "degradations"), (1, "late", "degradations")],
+)
+def test_site_of_at_most_f_faulty_workers_does_not_degrade_the_run(site_size, reason, field):
+    """WRONG-19"""
+    rounds = [dict.fromkeys(range(site_size, 10), (1, 1))] * 4
+    sites = ["b"] * site_size + ["a"] * (10 - site_size)
+    statistics = create_statistics(rounds, sites, dict.fromkeys(range(site_size), reason))
+    statistics.records[0].manifest.settings["algorithm.byzantine_fraction"] = 0.1
+    assert summarize_statistics(statistics)[field] == ["site b was absent from 4 of 4 rounds"]

@@ -1,5 +1,9 @@
 """Which workers a round waits for."""
 
+import asyncio
+import time
+
+from pullpush.protocol.messages import WorkerReport
 from pullpush.server.coordinator.fleet import Fleet
 from tests.server.builders import create_config
 from tests.server.test_round_state import check_seal, deliver, open_round
@@ -19,3 +23,13 @@ def test_round_1_waits_10_seconds_after_its_quorum_for_workers_that_are_starting
     deliver(state, connected, 2)
     assert not check_seal(state, 11.9, connected).should_seal
     assert check_seal(state, 12, connected).should_seal
+
+
+def test_last_step_claimed_after_the_seal_does_not_shorten_the_sync_time():
+    """WRONG-19"""
+    workers = set(range(20))
+    fleet = Fleet(workers, lambda: 20)
+    fleet.close_round(1, workers, 10.0, sealed_at=time.monotonic() - 2)
+    for worker in workers:
+        fleet.add_report(worker, WorkerReport(kind="verified", round=1, waited_seconds=0 if worker == 19 else 2), 2)
+    assert asyncio.run(fleet.measure_sync(1))[0] >= 2

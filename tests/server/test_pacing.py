@@ -1,11 +1,13 @@
 """How a run is fitted into the time until `finish_by`, on a simulated clock."""
 
 import msgspec
+import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
 from pullpush.server.coordinator.pacing import EXPORT_RESERVE_SECONDS, RoundCost, measure_round_cost, plan_pace
-from tests.server.builders import create_header
+from pullpush.server.coordinator.round_state import RoundState, estimate_deadline
+from tests.server.builders import create_config, create_header, create_slicing
 
 LOCAL_STEPS = 100
 MIN_LOCAL_STEPS = 10
@@ -113,3 +115,36 @@ def test_minority_of_false_claims_does_not_change_the_cost():
     headers = [create_header()] * 9
     lying = [msgspec.structs.replace(headers[0], train_seconds=1e7)]
     assert measure_round_cost(headers + lying, 1.5) == RoundCost(1 / 500, 0.5)
+
+
+@pytest.mark.parametrize("deadline_seconds", [2.2, 3.0, 6.0])
+def test_straggler_at_a_fixed_deadline_costs_no_more_steps_than_the_missing_time(deadline_seconds):
+    """WRONG-9: the median worker needs 2 s for 200 steps, and the run has 70% of the time."""
+    config = create_config(local_steps=200, deadline_seconds=deadline_seconds)
+    workers = set(range(config.worker_count))
+    seconds_left = EXPORT_RESERVE_SECONDS + 0.7 * config.run.rounds * (deadline_seconds + 0.1)
+    completed_count, step_count, total_step_count, round_costs = 0, 200, 0, []
+    while completed_count < config.run.rounds:
+        seconds = 0.01 * step_count
+        header = msgspec.structs.replace(
+            create_header(projected_seconds=seconds), steps=step_count, train_seconds=seconds
+        )
+        shortened_steps = step_count if step_count < 200 else None
+        state = RoundState(config, create_slicing(), 5, estimate_deadline([header]), shortened_steps)
+        state.check_seal(0, workers, workers)
+        round_seconds = state.deadline_at + 0.1
+        round_costs.append(measure_round_cost([header], round_seconds, state.limit_to_fixed_deadline(round_seconds)))
+        seconds_left -= round_seconds
+        total_step_count += step_count
+        pace = plan_pace(
+            completed_count=completed_count,
+            round_count=config.run.rounds,
+            local_steps=200,
+            min_local_steps=20,
+            deadline_seconds=deadline_seconds,
+            seconds_left=seconds_left,
+            costs=round_costs,
+        )
+        completed_count, step_count = pace.schedule_round, pace.next_local_steps
+    assert seconds_left > 0
+    assert total_step_count > 0.67 * 200 * config.run.rounds

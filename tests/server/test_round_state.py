@@ -206,3 +206,23 @@ def test_flapping_aggregator_without_slices_does_not_postpone_the_seal():
         deliver(state, range(19), now)
         decision = check_seal(state, now)
     assert decision.should_seal
+
+
+def test_first_f_deliveries_do_not_set_the_first_deadline():
+    """SECURITY-5"""
+    state = open_round(create_config(30, quorum=4), number=1, deadline=None)
+    deliver(state, range(2), 0, projected_seconds=1e7)
+    for worker in range(3, 30):
+        deliver(state, [worker], 5, projected_seconds=5)
+        check_seal(state, 5)
+    assert check_seal(state, 15).should_seal
+
+
+def test_lower_quorum_ends_a_pause_that_the_filter_caused():
+    """HANG-9"""
+    state = open_round(create_config(quorum=18))
+    deliver(state, range(20), 1)
+    state.reject_sealed(set(range(20)), 17)
+    assert not check_seal(state, 100).should_seal
+    state.config = create_config(quorum=15)
+    assert check_seal(state, 100).should_seal

@@ -1,11 +1,14 @@
 """What a run left out of its plan. journal/run-outcome.md explains the threshold."""
 
 from dataclasses import dataclass
+from statistics import median_high
 
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_workers
 
 _MAX_MISSING_FRACTION = 0.5
 _MIN_STEP_FRACTION = 0.25
+_ABSENCE_REASONS = ("absent", "late", "revoked")
 
 
 @dataclass(frozen=True)
@@ -15,6 +18,18 @@ class Shortfall:
     message: str
     is_severe: bool = False
     """Whether the run counts as degraded, so that `demo`, `run` and `wait` exit with a non-zero code."""
+
+
+def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> set[str]:
+    """Returns the sites whose workers all sent invalid contributions in most rounds, if those are at most f workers."""
+    sites = statistics.worker_sites
+    faulty_sites = set(sites)
+    for site, totals in zip(sites, statistics.worker_totals, strict=True):
+        invalid_count = sum(count for reason, count in totals.reasons.items() if reason not in _ABSENCE_REASONS)
+        if invalid_count <= _MAX_MISSING_FRACTION * totals.round_count:
+            faulty_sites.discard(site)
+    byzantine_count = AlgorithmSettings(byzantine_fraction=byzantine_fraction).get_byzantine_count(len(sites))
+    return faulty_sites if sum(site in faulty_sites for site in sites) <= byzantine_count else set()
 
 
 def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
@@ -32,7 +47,7 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
         message = f"contributions had {statistics.mean_step_count:.0f} of {local_steps} local steps on average"
         shortfalls.append(Shortfall(message))
     # Round 1 is never shortened, so it shows how many steps a fixed deadline allows.
-    full_steps = max((member.steps for record in statistics.rounds[:1] for member in record.sealed), default=0)
+    full_steps = median_high([member.steps for record in statistics.rounds[:1] for member in record.sealed] or [0])
     ordered_count = sum(
         min(record.commit.next_local_steps or full_steps, full_steps) for record in statistics.records[:-1]
     )
@@ -48,8 +63,10 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
                 "replicas had them in their files"
             )
             shortfalls.append(Shortfall(message, is_severe=not member_sites.issuperset(added_sites)))
+    faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))
     for site, absent_count in statistics.absent_round_counts.items():
         if absent_count:
             message = f"site {site} was absent from {absent_count} of {round_count} rounds"
-            shortfalls.append(Shortfall(message, absent_count > _MAX_MISSING_FRACTION * round_count))
+            is_severe = absent_count > _MAX_MISSING_FRACTION * round_count and site not in faulty_sites
+            shortfalls.append(Shortfall(message, is_severe))
     return shortfalls + list(map(Shortfall, describe_left_out_workers(statistics.find_left_out_workers())))

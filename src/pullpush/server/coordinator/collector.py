@@ -1,5 +1,6 @@
 """The open round: announces it, places its slices, and collects contributions until it may be sealed."""
 
+import textwrap
 import time
 from collections.abc import Callable, Set
 
@@ -39,7 +40,9 @@ class Collector:
         term = self._term
         head = term.run.head
         term.attempt_id = None
-        self.state = RoundState(term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds)
+        self.state = RoundState(
+            term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds, head.commit.next_local_steps
+        )
         self.abandoned_count = 0
         """Of this round's attempts."""
         self.opened_at = time.monotonic()
@@ -68,7 +71,7 @@ class Collector:
                 state.shorten_inherited_deadline(time.monotonic())
             expected = self.fleet.get_expected(state.number, term.run.revoked)
             decision = state.check_seal(time.monotonic(), self.fleet.connected, expected)
-            self.wait_reason = decision.reason
+            self.wait_reason = decision.reason + self._describe_missing_workers()
             if decision.should_seal:
                 self.sealed_at = time.monotonic()
                 return
@@ -135,10 +138,28 @@ class Collector:
         if report.receipts:
             self.changed.notify()
 
+    def _describe_missing_workers(self) -> str:
+        """Names the connected workers without a contribution, while the round lacks its quorum past any deadline."""
+        state = self.state
+        if len(state.contributions) >= state.config.quorum or time.monotonic() < (state.deadline_at or 0):
+            return ""
+        missing = self.fleet.connected - self._term.run.revoked - state.contributions.keys()
+        diverged = missing & self.fleet.get_diverged()
+        groups = {
+            "workers that keep reaching NaN or infinity": diverged,
+            "connected workers yet to deliver": missing - diverged,
+        }
+        return "".join(
+            f"; {label}: {textwrap.shorten(', '.join(map(str, sorted(workers))), 200)}"
+            for label, workers in groups.items()
+            if workers
+        )
+
     def _check_divergence(self) -> None:
         config = self._term.config
-        diverged_count = len(self.fleet.get_diverged() - self.state.contributions.keys())
-        if diverged_count > max(config.byzantine_count, config.worker_count - config.quorum):
+        revoked = self._term.run.revoked
+        diverged_count = len(self.fleet.get_diverged() - revoked - self.state.contributions.keys())
+        if diverged_count > max(config.byzantine_count, config.worker_count - len(revoked) - config.quorum):
             raise RunFailedError(
                 f"training diverged: {diverged_count} of {config.worker_count} workers keep reaching NaN, infinity "
                 f"or overflow from the committed model (rule {config.algorithm.rule})"

@@ -23,6 +23,7 @@ _LAST_REPORT_SECONDS = 0.5
 class _Verification:
     sealed: Set[int]
     round_seconds: float
+    sealed_at: float
     verified_at: dict[int, float] = field(default_factory=dict)
     last_step_at: float | None = None
     discarded_seconds: float = 0.0
@@ -56,12 +57,14 @@ class Fleet:
         """Returns the workers whose training diverged repeatedly in the open round."""
         return {worker for worker, count in self._divergence_counts.items() if count >= MAX_DIVERGENCE_COUNT}
 
-    def close_round(self, round_number: int, sealed: Set[int], round_seconds: float) -> None:
+    def close_round(
+        self, round_number: int, sealed: Set[int], round_seconds: float, sealed_at: float = math.inf
+    ) -> None:
         """Counts who missed a committed round, and starts collecting its verifications."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
         self._absent = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
         self._divergence_counts.clear()
-        self._verifications[round_number] = _Verification(sealed, round_seconds)
+        self._verifications[round_number] = _Verification(sealed, round_seconds, sealed_at)
 
     def add_report(self, worker: int, report: WorkerReport, open_round: int) -> None:
         """Takes a worker's report."""
@@ -77,7 +80,7 @@ class Fleet:
             if round_number == report.round:
                 verification.discarded_seconds += min(report.discarded_seconds, verification.round_seconds)
                 if report.waited_seconds is not None and worker in verification.sealed:
-                    last_step_at = now - report.waited_seconds
+                    last_step_at = min(now - report.waited_seconds, verification.sealed_at)
                     verification.last_step_at = max(verification.last_step_at or last_step_at, last_step_at)
         self._reported.notify()
 

@@ -73,7 +73,10 @@ class Leader:
             membership = term.membership
             contributions = dict(collector.state.contributions)
             headers = [contribution.header for contribution in contributions.values()]
-            pace = self._pacer.plan_round(config, run.head.commit.schedule_round, headers, collector.sealed_at)
+            collect_seconds = collector.state.limit_to_fixed_deadline(collector.sealed_at - collector.opened_at)
+            pace = self._pacer.plan_round(
+                config, run.head.commit.schedule_round, headers, collector.sealed_at, collect_seconds
+            )
 
             # Weigh: the rule decides on the sketches alone.
             placement = collector.state.placement
@@ -99,7 +102,7 @@ class Leader:
         run.advance_head(record, attempt.rule_result.state)
         self._pacer.close_round()
         self._round_seconds.append(time.monotonic() - collector.opened_at)
-        collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1])
+        collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1], collector.sealed_at)
         collector.open_round()
         _logger.info("committed round %d with %d contributors", record.round, len(record.contributors))
         task = start_task(self._store_timings(timings))

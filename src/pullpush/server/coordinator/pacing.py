@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader
+from pullpush.server.coordinator.round_state import estimate_deadline
 
 EXPORT_RESERVE_SECONDS = 5.0
 COST_WINDOW_SIZE = 9
@@ -37,16 +38,22 @@ class Pace:
     next_local_steps: int
 
 
-def measure_round_cost(headers: Sequence[ContributionHeader], seconds_between_seals: float | None) -> RoundCost:
+def measure_round_cost(
+    headers: Sequence[ContributionHeader], seconds_between_seals: float | None, collect_seconds: float = 0.0
+) -> RoundCost:
     """Returns the cost of a sealed round, from its median worker.
 
     `seconds_between_seals` is None in a leader's first round, whose duration includes the wait for the workers.
+    `collect_seconds` is how long the round was open, up to its fixed deadline, and 0 without one.
     """
     step_seconds = statistics.median(header.train_seconds / header.steps for header in headers)
     if seconds_between_seals is None:
         return RoundCost(step_seconds, 0.0)
     train_seconds = statistics.median(header.train_seconds for header in headers)
-    return RoundCost(step_seconds, max(seconds_between_seals - train_seconds, 0.0))
+    # The wait for stragglers is no overhead: it shrinks with the steps, as the deadline does.
+    straggler_seconds = max(collect_seconds - estimate_deadline(list(headers)), 0.0)
+    step_seconds += straggler_seconds / statistics.median(header.steps for header in headers)
+    return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
 
 
 def plan_pace(
@@ -106,11 +113,16 @@ class Pacer:
         self._planned: tuple[RoundCost, float] | None = None
 
     def plan_round(
-        self, config: Config, completed_count: int, headers: Sequence[ContributionHeader], sealed_at: float
+        self,
+        config: Config,
+        completed_count: int,
+        headers: Sequence[ContributionHeader],
+        sealed_at: float,
+        collect_seconds: float = 0.0,
     ) -> Pace:
         """Returns the pace for an attempt whose contributions have `headers`."""
         seconds_between_seals = None if self._previous_sealed_at is None else sealed_at - self._previous_sealed_at
-        cost = measure_round_cost(headers, seconds_between_seals)
+        cost = measure_round_cost(headers, seconds_between_seals, collect_seconds)
         self._planned = cost, sealed_at
         return plan_pace(
             completed_count=completed_count,

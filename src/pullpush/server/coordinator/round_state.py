@@ -58,7 +58,15 @@ def estimate_deadline(headers: list[ContributionHeader], added_steps: int = 0) -
 class RoundState:
     """The contributions to one open round."""
 
-    def __init__(self, config: Config, slicing: Slicing, number: int, deadline_seconds: float | None) -> None:
+    def __init__(
+        self,
+        config: Config,
+        slicing: Slicing,
+        number: int,
+        deadline_seconds: float | None,
+        shortened_steps: int | None = None,
+    ) -> None:
+        """`deadline_seconds` follows the median worker. `shortened_steps` is set if `finish_by` shortens the round."""
         self.config = config
         self.number = number
         self._slicing = slicing
@@ -68,14 +76,23 @@ class RoundState:
         self.refusals: dict[int, str] = {}
         self.deadline_at: float | None = None
         self._deadline_seconds = config.run.deadline_seconds or deadline_seconds
+        if (fixed_seconds := config.run.deadline_seconds) and shortened_steps:
+            scaled_seconds = fixed_seconds * shortened_steps / config.run.local_steps
+            self._deadline_seconds = min(max(scaled_seconds, deadline_seconds or 0), fixed_seconds)
+        self._is_estimating = self._deadline_seconds is None
         self._receipts: dict[int, dict[tuple[int, str], Receipt]] = {}
         self._resend_until = float("-inf")
-        self._rejected: tuple[set[int], int] | None = None
+        self._rejected: tuple[set[int], int, int] | None = None
+        """The sealed workers, the quorum and the contributor count of the last attempt that the rule rejected."""
 
     @property
     def has_receipts(self) -> bool:
         """Whether any slice has been uploaded, and would have to be sent again if it moved."""
         return bool(self._receipts)
+
+    def limit_to_fixed_deadline(self, seconds: float) -> float:
+        """Returns the part of `seconds` that is within a fixed deadline, and 0 if the deadline follows the workers."""
+        return min(seconds, self._deadline_seconds or 0) if self.config.run.deadline_seconds else 0.0
 
     def set_placement(self, placement: Placement, now: float) -> None:
         """Forgets what lost or restarted aggregators held, and gives the affected workers time to send it again."""
@@ -110,7 +127,7 @@ class RoundState:
 
     def reject_sealed(self, workers: Set[int], contributor_count: int) -> None:
         """Keeps the round open because the rule gave weight to only `contributor_count` of `workers`."""
-        self._rejected = set(workers), contributor_count
+        self._rejected = set(workers), self.config.quorum, contributor_count
 
     def shorten_inherited_deadline(self, now: float) -> None:
         """For a round that opened before this leader's term: once the median worker has delivered, it is nearly due."""
@@ -127,9 +144,9 @@ class RoundState:
         self._set_deadline(now, connected)
         if count < quorum:
             return SealDecision(False, f"{count} of {quorum} contributions{self._describe_absences(connected)}")
-        if self._rejected and self._rejected[0] == self.contributions.keys():
+        if self._rejected and self._rejected[:2] == (set(self.contributions), quorum):
             return SealDecision(
-                False, f"the filter left {self._rejected[1]} of {quorum} contributions; waiting for more"
+                False, f"the filter left {self._rejected[2]} of {quorum} contributions; waiting for more"
             )
         outstanding_count = len(expected - self.contributions.keys())
         is_starting = self.number == 1 and len(connected | self.contributions.keys()) < self.config.worker_count
@@ -152,14 +169,16 @@ class RoundState:
 
     def _set_deadline(self, now: float, connected: Set[int]) -> None:
         """Starts the clock once a quorum is there to train. Without an estimate, the first deliveries give one."""
-        if self.deadline_at is not None:
-            return
-        if self._deadline_seconds is not None:
-            if len(connected | self.contributions.keys()) >= self.config.quorum:
+        if not self._is_estimating:
+            assert self._deadline_seconds is not None
+            if self.deadline_at is None and len(connected | self.contributions.keys()) >= self.config.quorum:
                 self.deadline_at = now + self._deadline_seconds
         elif len(self.contributions) >= min(self.config.quorum, self.config.worker_count // 2 + 1):
             self._deadline_seconds = estimate_deadline([member.header for member in self.contributions.values()])
-            self.deadline_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
+            due_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
+            self.deadline_at = min(self.deadline_at or due_at, due_at)
+            # f workers can be the median of fewer deliveries.
+            self._is_estimating = len(self.contributions) <= 2 * self.config.byzantine_count
 
     def _describe_absences(self, connected: Set[int]) -> str:
         if len(connected) >= self.config.worker_count:
