@@ -1,0 +1,16 @@
+# HANG-20: a large fleet exhausted the leader's descriptors
+
+**Found by** the tester of dependencies. With a hard limit of 1,024, 600 workers stalled for five minutes.
+
+**Cause.** Each worker kept its idle `/join` connection for 300 s beside its subscription. Nothing compared the limit
+with the fleet.
+
+**Fix.** A join closes its connection. A server refuses to start if its hard limit is below one descriptor for each
+worker that it serves, plus a reserve.
+
+**Cost.** One TLS handshake for each later join.
+
+**Still open.** The same row records that 1,000 workers on few cores starve the leader until it loses its lease
+([launcher-processes](launcher-processes.md)). That was not attempted.
+
+**Test.** `tests/server/test_descriptors.py`.
