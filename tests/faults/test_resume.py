@@ -2,15 +2,19 @@
 
 import shutil
 import time
+import types
 
 import pytest
 
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
 from harness.faults.history import StatusRead
-from pullpush import Client, ConfigError
+from pullpush import Client, ConfigError, UnavailableError
+from pullpush.client import operations
+from pullpush.protocol import routes
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
+from pullpush.transport.client import Transport
 
 SERVER_ROLES = ("etcd", "replica", "aggregator", "coordinator")
 
@@ -95,7 +99,7 @@ def test_workers_leave_a_history_that_a_second_resume_gives_up(tmp_path):
             client.resume(old_round)
             run_until_round(cluster, old_round + round_count)
             generations.append(Store(data_directory / "replica-1").read_record(old_round + 1).generation)
-        assert 0 < generations[0] < generations[1]
+        assert len({0, *generations}) == 3
 
 
 @pytest.mark.parametrize("should_restart", [False, True])
@@ -138,7 +142,8 @@ def test_orphan_loses_to_a_majority_without_any_resume(tmp_path):
         cluster.start(*cluster.get_names("coordinator"))
         cluster.wait_for_rounds(2)
         cluster.start_all()
-        assert list(cluster.config.get_data_directory("replica-0").glob("rounds/*.abandoned"))
+        [abandoned_path] = cluster.config.get_data_directory("replica-0").glob("rounds/*.abandoned")
+        assert abandoned_path.with_suffix(".aggregate").exists()
         assert find_violations(cluster.collect_evidence()) == {}
 
 
@@ -186,3 +191,194 @@ def test_second_resume_on_a_longer_history_is_final(tmp_path):
         wait_for_divergence(cluster, client, "replica-1")
         cluster.start(*cluster.get_names("worker"))
         cluster.wait_until(lambda: get_last_round(cluster, "replica-0") > second_round, "the run goes on")
+
+
+def resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger):
+    """Leaves replica-1 stopped with the rounds of a first resume, and the others running after a second one."""
+    increments = [2000, 1000] if is_first_larger else [1000, 2000]
+    monkeypatch.setattr(operations, "secrets", types.SimpleNamespace(randbits=lambda _: increments.pop(0)))
+    cluster.start_all()
+    cluster.kill("replica-1", *cluster.get_names("reader"))
+    first_round = get_last_round(cluster, "replica-1")
+    cluster.wait_for_rounds(6)
+    cluster.kill("replica-0", "replica-2")
+    cluster.remove_disk("replica-0")
+    cluster.start("replica-0", "replica-1")
+    client.resume(first_round)
+    run_until_round(cluster, first_round + 2)
+    cluster.kill(*cluster.processes)
+    cluster.remove_disk("replica-0")
+    for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+        path.unlink()
+    second_round = get_last_round(cluster, "replica-2")
+    cluster.start("replica-0", "replica-2", *cluster.get_names("coordinator", "aggregator"))
+    client.resume(second_round)
+    cluster.start(*cluster.get_names("worker"))
+    cluster.wait_until(lambda: get_last_round(cluster, "replica-0") >= second_round + 3, "the run goes on")
+    monkeypatch.undo()
+
+
+@pytest.mark.parametrize("is_first_larger", [False, True])
+def test_unrelated_resume_does_not_displace_a_running_majority(tmp_path, monkeypatch, is_first_larger):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger)
+        kept_round = get_last_round(cluster, "replica-1")
+        head = client.get_head()
+        cluster.start("replica-1")
+        wait_for_divergence(cluster, client, "replica-1")
+        cluster.wait_until(lambda: client.get_head().round >= head.round + 3, "the run goes on")
+        assert get_last_round(cluster, "replica-1") == kept_round
+
+
+def test_unrelated_resumes_pause_a_restarted_run_until_the_operator_chooses(tmp_path, monkeypatch):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        resume_twice_unrelated(cluster, client, monkeypatch, is_first_larger=True)
+        cluster.kill(*cluster.get_names("replica", "worker"))
+        cluster.remove_disk("replica-0")
+        first_round = get_last_round(cluster, "replica-1")
+        second_round = get_last_round(cluster, "replica-2")
+        cluster.start(*cluster.get_names("replica"))
+
+        def is_dispute_reported():
+            statuses = client.get_replica_statuses().values()
+            return all(status and "different histories" in (status.problem or "") for status in statuses)
+
+        cluster.wait_until(is_dispute_reported, "every replica reports the two resumes")
+        with (
+            pytest.raises(
+                UnavailableError, match=f"replica-1 has round {first_round} .* replica-2 has round {second_round}"
+            ),
+            Client(cluster.config.path, timeout_seconds=0) as single_attempt_client,
+        ):
+            single_attempt_client.resume(second_round)
+        cluster.kill("replica-1")
+        cluster.remove_disk("replica-0")
+        cluster.start("replica-0")
+        client.resume(second_round)
+        cluster.start(*cluster.get_names("worker"))
+        cluster.wait_until(lambda: get_last_round(cluster, "replica-0") > second_round, "the run goes on")
+        assert get_last_round(cluster, "replica-1") == first_round
+
+
+def pause_run(cluster):
+    """Returns once no worker runs, and every replica has the same head."""
+    cluster.kill(*cluster.get_names("worker"))
+    cluster.wait_for_event(StatusRead, lambda status: status.state == "paused", "the run pauses")
+    names = cluster.get_names("replica")
+    cluster.wait_until(lambda: len({get_last_round(cluster, name) for name in names}) == 1, "the heads are equal")
+
+
+def lose_newest_holders(cluster, client):
+    """Leaves replica-2 stopped with the only copy of some rounds, and returns the round of the other two."""
+    cluster.start_all()
+    cluster.kill("replica-1")
+    lagging_round = get_last_round(cluster, "replica-1")
+    cluster.wait_for_rounds(5)
+    cluster.kill("replica-0", "replica-2")
+    cluster.remove_disk("replica-0")
+    cluster.start("replica-0", "replica-1")
+
+    def has_caught_up():
+        status = client.get_replica_statuses()["replica-0"]
+        return status and status.head_round == lagging_round
+
+    cluster.wait_until(has_caught_up, "replica-0 has copied replica-1")
+    return lagging_round
+
+
+def test_resume_that_fails_on_a_full_disk_gives_up_nothing(tmp_path):
+    with (
+        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster,
+        Client(cluster.config.path, timeout_seconds=2) as client,
+    ):
+        lagging_round = lose_newest_holders(cluster, client)
+        cluster.processes["replica-1"].control.is_disk_full = True
+        with pytest.raises(UnavailableError, match="cannot write") as failure:
+            client.resume(lagging_round)
+        assert client.get_replica_statuses()["replica-0"].resumption.generation == 0
+        assert "no round was given up" in str(failure.value)
+        cluster.processes["replica-1"].control.is_disk_full = False
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def drop_requests(patch, dropped_routes, names):
+    call = Transport.call
+
+    async def call_or_drop(self, name, route, *arguments, **options):
+        if route in dropped_routes and name in names:
+            raise UnavailableError(f"{name} is unreachable")
+        return await call(self, name, route, *arguments, **options)
+
+    patch.setattr(Transport, "call", call_or_drop)
+
+
+def test_resume_that_reaches_one_replica_says_so_and_stops_the_others_from_committing(tmp_path, monkeypatch):
+    with (
+        FaultCluster(tmp_path, workers_per_site=1) as cluster,
+        Client(cluster.config.path, timeout_seconds=0) as client,
+    ):
+        cluster.start_all()
+        pause_run(cluster)
+        head_round = get_last_round(cluster, "replica-0")
+        call = Transport.call
+
+        async def deliver_to_one_replica(self, name, route, *arguments, **options):
+            if route is routes.RESUME:
+                cluster.pause("replica-1", "replica-2")
+            return await call(self, name, route, *arguments, **options)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Transport, "call", deliver_to_one_replica)
+            drop_requests(patch, [routes.RESUME], ["replica-1", "replica-2"])
+            with pytest.raises(UnavailableError, match="is stored on replica-0, and cannot be taken back"):
+                client.resume(head_round)
+        cluster.kill("replica-0")
+        cluster.start("replica-1", "replica-2", *cluster.get_names("worker"))
+        cluster.wait_for_event(StatusRead, lambda status: "interrupted, repeat it" in status.reason, "the run waits")
+        assert get_last_round(cluster, "replica-1") == head_round
+        client.resume(head_round)
+        cluster.wait_for_rounds(2)
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_hold_that_is_left_on_a_minority_ends_by_itself(tmp_path, monkeypatch):
+    with (
+        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster,
+        Client(cluster.config.path, timeout_seconds=0) as client,
+    ):
+        cluster.start_all()
+        pause_run(cluster)
+        with monkeypatch.context() as patch:
+            drop_requests(patch, [routes.HOLD_HEAD], ["replica-1", "replica-2"])
+            drop_requests(patch, [routes.RELEASE_HEAD], ["replica-0"])
+            with pytest.raises(UnavailableError, match="no round was given up"):
+                client.resume(get_last_round(cluster, "replica-0"))
+        assert client.get_replica_statuses()["replica-0"].held_generations
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_replica_keeps_a_single_round_that_resume_gave_up(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        cluster.start_all()
+        pause_run(cluster)
+        cluster.kill(*cluster.get_names("replica", "reader"))
+        store = Store(cluster.config.get_data_directory("replica-0"))
+        given_up_round = store.find_last_round()
+        kept = {path: path.read_bytes() for path in store.rounds_directory.glob("*.[ra]*") if path.suffix != ".tmp"}
+        for name in ("replica-1", "replica-2"):
+            for path in cluster.config.get_data_directory(name).glob(f"rounds/{given_up_round:08}.*"):
+                path.unlink()
+        cluster.start("replica-1", "replica-2")
+        client.resume(given_up_round - 1)
+        run_until_round(cluster, given_up_round + 1)
+        cluster.start("replica-0")
+
+        def get_settled_status():
+            status = client.get_replica_statuses()["replica-0"]
+            return status and (status.is_ready or status.is_diverged) and status
+
+        assert cluster.wait_until(get_settled_status, "replica-0 has compared its history").is_diverged
+        assert {path: path.read_bytes() for path in kept} == kept

@@ -165,7 +165,7 @@ class Client:
         Any later round that only the others hold is given up. Raises ConfigError unless `round_number` is the newest
         round of those that answer, or 0 if they hold none.
         """
-        self._reader.run_read(lambda _: resume_replicas(self._reader, round_number), refresh=False)
+        resume_replicas(self._reader, round_number)
 
     def revoke(self, *worker_indices: int) -> None:
         """Refuses workers for the rest of the run.

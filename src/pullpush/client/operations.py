@@ -1,7 +1,8 @@
 """The requests with which an operator queries or changes a live run."""
 
 import asyncio
-import time
+import secrets
+from collections.abc import Collection
 
 from pullpush.client.reader import RunReader
 from pullpush.concurrency import gather_all, start_task
@@ -29,12 +30,46 @@ async def call_leader(transport: Transport, route: MessageRoute[Request, Reply],
     raise UnavailableError(f"no coordinator leads the run ({'; '.join(sorted(causes))})")
 
 
-async def resume_replicas(reader: RunReader, round_number: int) -> None:
-    """Makes one attempt at `Client.resume`."""
+def resume_replicas(reader: RunReader, round_number: int) -> None:
+    """Carries out `Client.resume` as a two-phase commit. Only the second phase gives up any round."""
+    resumption, view = reader.run_read(lambda _: _hold_heads(reader, round_number), refresh=False)
+
+    async def store_decision() -> None:
+        replies, errors = await _call_replicas(reader.get_transport(), view.valid, routes.RESUME, resumption)
+        if not view.replica_sets.has_majority(replies):
+            outcome = f"is stored on {', '.join(sorted(replies))}" if replies else "may be stored"
+            raise UnavailableError(
+                f"the decision to give up the rounds after round {round_number} {outcome}, and cannot be taken back, "
+                f"but no majority has confirmed it ({'; '.join(errors)}); repeat the command"
+            )
+
+    reader.run_read(lambda _: store_decision(), refresh=False)
+
+
+async def _call_replicas(
+    transport: Transport, names: Collection[str], route: MessageRoute[Resumption, Reply], resumption: Resumption
+) -> tuple[dict[str, Reply], list[str]]:
+    """Returns the replies by replica, and the errors of the other replicas."""
+    replies: dict[str, Reply] = {}
+    errors = []
+
+    async def call_replica(name: str) -> None:
+        try:
+            replies[name] = await transport.call(name, route, resumption, idle_seconds=5)
+        except UnavailableError as error:
+            errors.append(str(error))
+
+    await gather_all(map(call_replica, names))
+    return replies, errors
+
+
+async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption, ReplicaView]:
+    """Returns a resumption for which every valid replica of the returned view holds its head."""
     transport = reader.get_transport()
     view = ReplicaView(transport.config, (await reader.replicas.read_view()).statuses)
     if loading := sorted(name for name, status in view.statuses.items() if not status.is_loaded):
         raise UnavailableError(f"{', '.join(loading)} is still reading its disk; wait for it, or stop it")
+    view.check_history()
     names = list(view.valid)
     if not view.replica_sets.has_majority(names):
         raise UnavailableError(
@@ -44,8 +79,14 @@ async def resume_replicas(reader: RunReader, round_number: int) -> None:
     if newest_round != round_number:
         raise ConfigError(f"the replicas that answer end at round {newest_round}, not at round {round_number}")
     head = view.newest_head
-    generation = max(int(time.time()), view.resumption.generation + 1, head.generation + 1 if head else 0)
-    resumption = Resumption(generation, head.round, head.generation) if head else Resumption(generation, -1)
-    # The decision is final, so no replica may store it before all have promised to store no later round.
-    for route in (routes.HOLD_HEAD, routes.RESUME):
-        await gather_all(transport.call(name, route, resumption, idle_seconds=5) for name in names)
+    known = frozenset({view.resumption.generation}).union(
+        view.resumption.superseded or (), *(status.held_generations for status in view.statuses.values())
+    )
+    known |= {head.generation if head else 0}
+    generation = max(known) + 1 + secrets.randbits(40)
+    resumption = Resumption(generation, head.round if head else -1, head.generation if head else 0, known)
+    logged_generations, errors = await _call_replicas(transport, names, routes.HOLD_HEAD, resumption)
+    if errors:
+        await _call_replicas(transport, names, routes.RELEASE_HEAD, resumption)
+        raise UnavailableError(f"{'; '.join(errors)}; no round was given up")
+    return resumption.add_superseded(logged_generations.values()), view

@@ -169,6 +169,8 @@ class ReplicaStatus(Struct, frozen=True):
     is_resumed: bool = False
     """Whether `pullpush resume` named its head since it started."""
     resumption: Resumption = NO_RESUMPTION
+    held_generations: tuple[int, ...] = ()
+    """Those of the resumptions for which it holds its head, and whose outcome it does not know."""
     revoked: frozenset[int] = frozenset()
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""

@@ -1,5 +1,6 @@
 """What is stored about a run and about each round. Records are JSON; fields may be added but never changed."""
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -171,16 +172,35 @@ class Resumption(Struct, frozen=True):
     """The operator's decision to go on from `last_round`, which is -1 to start anew. It is final."""
 
     generation: int
-    """Larger than that of any earlier decision. It starts from the operator's clock, which no old disk repeats."""
+    """Identifies the decision. It exceeds every generation that was known when it was made by a random amount."""
     last_round: int
     head_generation: int = 0
     """That of the record of `last_round`."""
+    superseded: frozenset[int] | None = None
+    """The generations that this decision replaces. Earlier releases stored none, and replaced every smaller one."""
+
+    def supersedes(self, generation: int) -> bool:
+        """Returns whether this decision is known to be newer than that of `generation`."""
+        if self.superseded is None or generation == 0:
+            return generation < self.generation
+        return generation in self.superseded
+
+    def knows_generation(self, generation: int) -> bool:
+        """Returns whether `generation` is that of this decision or of one that it supersedes."""
+        return generation == self.generation or self.supersedes(generation)
 
     def gives_up(self, record: Record | None) -> bool:
         """Returns whether `record` is from before this decision, and is neither its head nor an ancestor of that."""
-        if record is None or record.generation >= self.generation:
+        if record is None or not self.supersedes(record.generation):
             return False
         return record.round > self.last_round or record.generation > self.head_generation
+
+    def add_superseded(self, generations: Iterable[int]) -> "Resumption":
+        """Returns this decision as one that also supersedes `generations`."""
+        known = frozenset(generations)
+        if all(map(self.knows_generation, known)):
+            return self
+        return msgspec.structs.replace(self, superseded=known.union(self.superseded or ()) - {0, self.generation})
 
 
 NO_RESUMPTION = Resumption(0, -1)

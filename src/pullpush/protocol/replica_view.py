@@ -8,7 +8,7 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import NO_RESUMPTION, Record
+from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 
 _Value = TypeVar("_Value")
 
@@ -49,8 +49,36 @@ class ReplicaSets:
 
 
 def find_newest_record(records: Iterable[Record | None]) -> Record | None:
-    """Returns the record that supersedes the others. Of two in one round, the earlier is normally the orphan."""
-    return max(filter(None, records), key=lambda record: (record.position, record.committed_at), default=None)
+    """Returns the record that supersedes the others. Of several at one position, it is the most frequent."""
+    present = list(filter(None, records))
+    attempts = [record.commit.attempt for record in present]
+    return max(present, key=lambda record: (record.position, attempts.count(record.commit.attempt)), default=None)
+
+
+def _get_resumption(status: ReplicaStatus) -> Resumption:
+    """Returns the decision that a replica follows. Its head stands in for a decision that it has not stored."""
+    head = status.head
+    if head is None or status.resumption.knows_generation(head.generation):
+        return status.resumption
+    return Resumption(head.generation, head.round, head.generation, frozenset())
+
+
+def _find_resumption(config: Config, statuses: Mapping[str, ReplicaStatus]) -> Resumption | None:
+    """Returns the decision that supersedes the others, or that a majority of ready replicas follow, if there is one."""
+    followed = {name: _get_resumption(status) for name, status in statuses.items()}
+    generations = {resumption.generation for resumption in followed.values()}
+    all_generations = generations.union(*(resumption.superseded or () for resumption in followed.values()))
+    newest = {
+        generation for generation in generations if not any(other.supersedes(generation) for other in followed.values())
+    }
+    for generation in newest:
+        holders = [name for name in followed if followed[name].generation == generation]
+        resumption = min((followed[name] for name in holders), key=lambda other: other.head_generation)
+        heads = [statuses[name].head for name in holders if not resumption.gives_up(statuses[name].head)]
+        replica_sets = ReplicaSets.from_record(find_newest_record(heads), config)
+        if len(newest) == 1 or replica_sets.has_majority([name for name in holders if statuses[name].is_ready]):
+            return resumption.add_superseded(all_generations)
+    return None if statuses else NO_RESUMPTION
 
 
 class ReplicaView:
@@ -59,11 +87,8 @@ class ReplicaView:
     def __init__(self, config: Config, statuses: Mapping[str, ReplicaStatus], known_head: Record | None = None) -> None:
         self._config = config
         self.statuses = dict(statuses)
-        self.resumption = max(
-            (status.resumption for status in statuses.values()),
-            key=lambda resumption: resumption.generation,
-            default=NO_RESUMPTION,
-        )
+        resumption = _find_resumption(config, statuses)
+        self.resumption = resumption or NO_RESUMPTION
         self.valid = {
             name: status
             for name, status in statuses.items()
@@ -74,7 +99,33 @@ class ReplicaView:
         if self.resumption.gives_up(known_head):
             known_head = None
         self.replica_sets = ReplicaSets.from_record(find_newest_record([known_head, self.newest_head]), config)
-        self.ready = {name: status for name, status in self.valid.items() if self._is_ready(status)}
+        self.is_disputed = resumption is None or self._has_rival_heads(known_head)
+        """Whether the replicas hold two histories, and nothing tells which is the run's. None is ready then."""
+        self.ready = {
+            name: status for name, status in self.valid.items() if self._is_ready(status) and not self.is_disputed
+        }
+
+    def _has_rival_heads(self, known_head: Record | None) -> bool:
+        """Of two records of the newest round, makes `newest_head` a majority's, or else `known_head`'s."""
+        if (newest := self.newest_head) is None:
+            return False
+        heads = {name: status.head for name, status in self.valid.items() if status.head}
+        rivals = {head.commit.attempt: head for head in heads.values() if head.position == newest.position}
+        if len(rivals) == 1 or self.replica_sets.has_majority([name for name in heads if heads[name] == newest]):
+            return False
+        named = known_head and (rivals.get(known_head.commit.attempt) or rivals.get(known_head.commit.parent_attempt))
+        self.newest_head = named or newest
+        return named is None
+
+    def check_history(self, logged: Record | None = None) -> None:
+        """Raises UnavailableError if the replicas, or they and the log's head `logged`, hold unordered histories."""
+        if self.is_disputed:
+            raise UnavailableError(self.describe_unready())
+        if logged and not self.resumption.knows_generation(logged.generation):
+            raise UnavailableError(
+                f"the commit log has round {logged.round} from a use of `pullpush resume` that no answering replica "
+                f"knows; start the replica that holds it, or, {self.describe_remedy()}"
+            )
 
     def _is_ready(self, status: ReplicaStatus) -> bool:
         """An empty replica took its proof from its own cluster file, so that has to name the run's replicas."""
@@ -95,8 +146,8 @@ class ReplicaView:
 
     @property
     def is_resumed(self) -> bool:
-        """Whether the operator has declared a ready replica's head to be the run's."""
-        return any(status.is_resumed for status in self.ready.values())
+        """Whether the operator has told a majority of the replicas to go on without the others."""
+        return self.has_majority(lambda status: status.is_resumed)
 
     @property
     def revoked(self) -> frozenset[int]:
@@ -161,6 +212,16 @@ class ReplicaView:
 
     def describe_unready(self) -> str:
         """Returns why each replica that is not ready is so."""
+        if self.is_disputed:
+            histories = ", ".join(
+                f"{name} has round {status.head_round} in generation {_get_resumption(status).generation}"
+                + (f" (model {status.head.commit.model_hash[:12]})" if status.head else "")
+                for name, status in sorted(self.valid.items())
+            )
+            return (
+                f"the replicas hold different histories: {histories}; start every replica, and if this remains, stop "
+                "those with the history to give up, move their directories aside and start them again"
+            )
         causes = []
         for name in sorted(self.replica_sets.names - self.ready.keys()):
             causes.append(f"{name}: {self.statuses[name].problem if name in self.statuses else 'unreachable'}")

@@ -44,6 +44,8 @@ class ReplicaSource(Source):
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
         self.head: Record | None = None
         """The newest record known to be committed."""
+        self.is_given_up: Callable[[Record], bool] = lambda record: False
+        """Rejects the records of a replica that has not learned yet that the operator gave them up."""
 
     def list_replicas(self) -> list[str]:
         """Returns the replicas in the order in which to try them."""
@@ -100,6 +102,8 @@ class ReplicaSource(Source):
             batch = decode_records(payload)
             for parent, child in itertools.pairwise(batch):
                 check_parent(parent.commit, child.commit)
+            if any(map(self.is_given_up, batch)):
+                return False
             return head is None or batch[-1].round != head.round or batch[-1] == head
 
         for start in range(first, last + 1, RECORD_BATCH_SIZE):

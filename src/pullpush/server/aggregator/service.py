@@ -57,7 +57,13 @@ class Aggregator(Service):
 
         async def receive_orders() -> None:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
-                self._apply_order(link, msgspec.msgpack.decode(message.data, type=AggregatorOrder))
+                order = msgspec.msgpack.decode(message.data, type=AggregatorOrder)
+                # A leader from before a resumption can have the higher round. If the other leader is the outdated
+                # one, it steps down, and this one connects again.
+                generations = [other.announcement.generation for other in self._state.links if other.announcement]
+                if order.announcement.generation < max(generations, default=0):
+                    return
+                self._apply_order(link, order)
 
         self._state.links.add(link)
         try:
@@ -82,7 +88,7 @@ class Aggregator(Service):
         if previous and (previous.head, previous.placement) != (order.announcement.head, order.announcement.placement):
             self._grant_round()
         round_number = order.announcement.head.round + 1
-        is_resumed = state.announcement and order.announcement.generation > state.announcement.generation
+        is_resumed = state.announcement and order.announcement.generation != state.announcement.generation
         if round_number > state.uploads.round or is_resumed:
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])

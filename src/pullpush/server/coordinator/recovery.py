@@ -17,7 +17,15 @@ from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.records import FORMAT_VERSION, AttemptId, Commit, Manifest, Record, resolve_fixed_settings
+from pullpush.protocol.records import (
+    FORMAT_VERSION,
+    AttemptId,
+    Commit,
+    Manifest,
+    Record,
+    Resumption,
+    resolve_fixed_settings,
+)
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.interface import CommitLog, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
@@ -41,11 +49,16 @@ class RunState:
     rule_state: Floats
     revoked: frozenset[int]
     membership: Membership
-    generation: int
+    resumption: Resumption
     recent_commits: list[Commit] = field(default_factory=list)
     """From the newest snapshot to the head."""
     sealed_nonces: dict[int, str] = field(default_factory=dict)
     """By worker: its newest contribution in any committed round."""
+
+    @property
+    def generation(self) -> int:
+        """That of the rounds that this leader commits."""
+        return self.resumption.generation
 
     def advance_head(self, record: Record, rule_state: Floats) -> None:
         """Makes `record` the head."""
@@ -59,6 +72,7 @@ class RunState:
 
 def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
     """Returns the record to continue from, or None for a new run. Raises UnavailableError while that is undecided."""
+    view.check_history(logged if view.statuses else None)
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
     if view.resumption.gives_up(logged):
@@ -94,7 +108,7 @@ async def recover_run(
     )
     view = ReplicaView(config, view.statuses, logged)
     head = choose_head(view, logged)
-    generation = max(view.resumption.generation, head.generation if head else 0)
+    generation = view.resumption.generation
     membership = head.membership if head and head.membership else _choose_first_membership(view, head)
     if head is None:
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)
@@ -117,7 +131,7 @@ async def recover_run(
         rule_state=rule_state,
         revoked=view.revoked.union(revoked, head.revoked, config.revoked_workers),
         membership=membership,
-        generation=generation,
+        resumption=view.resumption,
     )
     for record in (*await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1), head):
         run.advance_head(record, rule_state)
@@ -140,7 +154,7 @@ def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membersh
 
 
 async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
-    """Returns the rule's state after `head`, or the newest that a majority of the replicas still have."""
+    """Returns the rule's state after `head`, or an earlier one if no replica that may still return has that."""
 
     async def fetch_state(attempt_id: AttemptId) -> Floats:
         payload = await source.fetch(routes.FILTER.get_path(*attempt_id, 0))
@@ -151,12 +165,17 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
     with contextlib.suppress(UnavailableError):
         return await fetch_state(head.commit.id)
     view = await source.read_view()
-    offered = [status.filter_id for status in view.ready.values() if status.filter_id]
-    if view.has_majority() and offered:
+    with contextlib.suppress(UnavailableError):  # Its holder may have returned meanwhile.
+        return await fetch_state(head.commit.id)
+    is_resumed_head = view.resumption.supersedes(head.generation)
+    if (absent_names := view.replica_sets.names.intersection(view.list_absent())) and not is_resumed_head:
+        raise UnavailableError(
+            f"waiting for {', '.join(sorted(absent_names))}, which may hold the filter's state of round {head.round}; "
+            f"{view.describe_remedy()}"
+        )
+    if offered := [status.filter_id for status in view.valid.values() if status.filter_id]:
         _logger.warning("the filter continues from its state of round %d", max(offered).round)
         return await fetch_state(max(offered))
-    if view.replica_sets.names - view.ready.keys() and not view.is_resumed:
-        raise UnavailableError(f"waiting for a replica that has the filter's state: {view.describe_unready()}")
     _logger.warning("the filter starts with an empty state, since every copy is lost")
     return EMPTY_RULE_STATE
 

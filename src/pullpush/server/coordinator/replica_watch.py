@@ -31,7 +31,7 @@ class ReplicaWatch:
             view = await term.source.read_view()
             if view.has_majority(lambda status: not term.knows_head(status)):
                 raise DeposedError(f"the replicas hold rounds that do not precede round {term.run.head.round + 1}")
-            if view.resumption.generation > term.run.generation:
+            if not term.run.resumption.knows_generation(view.resumption.generation):
                 raise DeposedError(f"the operator resumed the run from round {max(view.resumption.last_round, 0)}")
             view.check_address(term.service.spec)
             self._update_membership(view)

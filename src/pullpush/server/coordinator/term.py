@@ -47,7 +47,7 @@ class Term:
 
     def knows_head(self, status: ReplicaStatus) -> bool:
         """Returns whether a replica's head is one that this term has passed or is committing."""
-        if status.resumption.generation > self.run.generation:
+        if not self.run.resumption.knows_generation(status.resumption.generation):
             return False  # The operator may have given up this term's rounds.
         if status.head is None or status.head.position < self.run.head.position:
             return True

@@ -126,10 +126,11 @@ class Chain:
             raise RefusedError("conflict", f"this replica holds another record of round {target.round}")
 
     async def abandon_head(self) -> None:
-        """Sets the head's record aside. For a record that the log forgot and that only a minority ever held."""
+        """Sets the head's record aside, and keeps its other files. For a record that the log forgot."""
         _logger.warning("abandoning the record of round %d: a majority of replicas holds another", self.head_round)
         path = self.store.get_path(self.head_round, "record")
-        path.rename(path.with_suffix(".abandoned"))
+        assert self.head is not None
+        path.rename(path.with_suffix(f".{self.head.commit.attempt}.abandoned"))
         sync_directory(path.parent)
         self.head = None
         self.is_loaded = False
@@ -213,7 +214,8 @@ class Chain:
         self._candidate_files -= decided
         for round_number, attempt in decided - {commit.id}:
             with contextlib.suppress(OSError):
-                self.store.get_path(round_number, f"{attempt}.aggregate").unlink()
+                if not self.store.get_path(round_number, f"{attempt}.abandoned").exists():
+                    self.store.get_path(round_number, f"{attempt}.aggregate").unlink()
 
 
 def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:

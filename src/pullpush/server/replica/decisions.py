@@ -14,6 +14,7 @@ from pullpush.protocol.records import NO_RESUMPTION, Resumption
 class _Content(msgspec.Struct, frozen=True):
     revoked: frozenset[int] = frozenset()
     resumption: Resumption = NO_RESUMPTION
+    holds: frozenset[Resumption] = frozenset()
 
 
 class OperatorDecisions:
@@ -35,13 +36,30 @@ class OperatorDecisions:
         """The newest resumption."""
         return self._content.resumption
 
+    @property
+    def holds(self) -> frozenset[Resumption]:
+        """The resumptions that may be final on another replica. This one stores no round that they would give up."""
+        return self._content.holds
+
     def is_new(self, revoked: Set[int], resumption: Resumption) -> bool:
         """Returns whether `merge_decisions` would change anything."""
-        return not revoked <= self.revoked or resumption.generation > self.resumption.generation
+        return self._merge_content(revoked, resumption) != self._content
 
     def merge_decisions(self, revoked: Set[int], resumption: Resumption) -> None:
         """Merges the decisions durably."""
-        newest = resumption if resumption.generation > self.resumption.generation else self.resumption
-        content = _Content(self.revoked.union(revoked), newest)
+        self._write_content(self._merge_content(revoked, resumption))
+
+    def set_holds(self, holds: frozenset[Resumption]) -> None:
+        """Replaces `holds` durably."""
+        self._write_content(msgspec.structs.replace(self._content, holds=holds))
+
+    def _merge_content(self, revoked: Set[int], resumption: Resumption) -> _Content:
+        newest = self.resumption
+        if resumption.knows_generation(newest.generation):
+            newest = resumption.add_superseded(newest.superseded or ())
+        holds = frozenset(hold for hold in self.holds if not newest.knows_generation(hold.generation))
+        return _Content(self.revoked.union(revoked), newest, holds)
+
+    def _write_content(self, content: _Content) -> None:
         write_checked(self._path, [msgspec.json.encode(content)])
         self._content = content

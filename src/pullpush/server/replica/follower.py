@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import shutil
-import time
 from collections.abc import Awaitable, Callable, Set
 from typing import NoReturn, TypeVar
 
@@ -13,7 +12,7 @@ from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
+from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
@@ -24,10 +23,13 @@ from pullpush.storage.store import Store
 from pullpush.transport.service import Service
 
 SYNC_SECONDS = 1.0
-HOLD_SECONDS = 10.0
 
 _Result = TypeVar("_Result")
 _logger = logging.getLogger(__name__)
+
+
+def _is_held_back(hold: Resumption, record: Record | None) -> bool:
+    return record is not None and (hold.gives_up(record) or not hold.knows_generation(record.generation))
 
 
 class Follower:
@@ -40,12 +42,11 @@ class Follower:
         self._peers = ReplicaSource(service.transport, service.spec.site, excluded=service.name)
         self.chain = Chain(self._store, self._peers)
         self.decisions = OperatorDecisions(self._store.directory)
+        self._peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
         self._proven_sets: ReplicaSets | None = None
         self._proposal = service.config, Membership.from_config(service.config)
         self.is_ready = False
         self._is_diverged = False
-        self._held = NO_RESUMPTION
-        self._held_at = 0.0
         self._is_resume_requested = False
         self.problem: str | None = "starting"
         self.damage: str | None = None
@@ -64,6 +65,7 @@ class Follower:
             is_diverged=self._is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
             resumption=self.decisions.resumption,
+            held_generations=tuple(hold.generation for hold in self.decisions.holds),
             revoked=self.decisions.revoked,
             filter_id=chain.filter_files.newest,
             proposed_membership=self._proposal[1],
@@ -107,6 +109,7 @@ class Follower:
             await self.change_chain(chain.load)
         peers, (logged, logged_revoked) = await asyncio.gather(self._peers.read_view(), self._read_log())
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
+        view.check_history(logged)
         await self._check_standing(view, logged_revoked)
         await self._reach_record(view.newest_head, view)
         if view.resumption.gives_up(logged):
@@ -132,8 +135,12 @@ class Follower:
         await self.add_decisions(view.revoked | logged_revoked, view.resumption)
         head = self.chain.head
         if head and self.decisions.resumption.gives_up(head):
-            child_position = view.resumption.head_generation, view.resumption.last_round + 1
-            await self._leave_history(is_orphan=head.round > 0 and head.position == child_position)
+            await self._leave_history(is_orphan=False)
+        for hold in self.decisions.holds:
+            # The command makes a resumption final only once a majority hold their heads for it.
+            passed = [name for name, status in view.ready.items() if _is_held_back(hold, status.head)]
+            if view.replica_sets.intersects_every_majority(passed):
+                await self.release_head(hold)
         if self.is_ready and head is None and view.replica_sets != self._proven_sets:
             self.is_ready = False  # With no record, its proof counted the replicas of its own cluster file.
             raise UnavailableError("the run has other replicas than this one counted when it started")
@@ -144,7 +151,7 @@ class Follower:
             raise
 
     async def _leave_history(self, *, is_orphan: bool) -> NoReturn:
-        """Abandons the head if it alone is superseded. Any longer superseded history stays on the disk as it is."""
+        """Sets the head aside if it is an orphan. Any other superseded history stays on the disk as it is."""
         self.is_ready = False
         head_round = self.chain.head_round
         if is_orphan:
@@ -194,7 +201,7 @@ class Follower:
         for name, rival in rivals.items():
             is_on_majority = view.replica_sets.has_majority([other for other in rivals if rivals[other] == rival])
             peer_head = view.statuses[name].head
-            if is_on_majority or (peer_head and peer_head.generation > head.generation):
+            if is_on_majority or (name in view.valid and peer_head and peer_head.generation > head.generation):
                 has_same_parent = head.round > 0 and rival.commit.parent_attempt == head.commit.parent_attempt
                 await self._leave_history(is_orphan=own == head and has_same_parent)
 
@@ -215,28 +222,48 @@ class Follower:
         if self.decisions.is_new(revoked, resumption):
             await self.change_chain(lambda: asyncio.to_thread(self.decisions.merge_decisions, revoked, resumption))
 
-    async def hold_head(self, resumption: Resumption) -> None:
-        """Stores no round that `resumption` gives up for HOLD_SECONDS. Raises UnavailableError if one is stored."""
-        async with self.chain.lock:
-            if resumption.gives_up(self.chain.head):
+    async def hold_head(self, resumption: Resumption) -> int:
+        """Promises durably to store no round that `resumption` gives up. Returns the generation of the log's head."""
+
+        async def store_hold() -> None:
+            if _is_held_back(resumption, self.chain.head) or not self.chain.is_loaded:
                 raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
-            self._held = resumption
-            self._held_at = time.monotonic()
+            await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds | {resumption})
+
+        logged, _ = await self._read_log()
+        await self.change_chain(store_hold)
+        return logged.generation if logged else 0
+
+    async def release_head(self, resumption: Resumption) -> None:
+        """Ends the hold for a `resumption` that will never be final."""
+
+        async def remove_hold() -> None:
+            await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds - {resumption})
+
+        if resumption in self.decisions.holds:
+            await self.change_chain(remove_hold)
 
     async def resume_run(self, resumption: Resumption) -> None:
         """Takes the operator's word, in place of a proof, that `resumption.last_round` is the run's head."""
-        # The rest of the hold lets the other replicas learn of the decision, even if the operator's command dies.
-        if resumption != self._held or time.monotonic() > self._held_at + HOLD_SECONDS / 2:
-            raise UnavailableError("the hold on the head has expired")
+        generations = {known.generation for known in (self.decisions.resumption, *self.decisions.holds)}
+        if resumption.generation not in generations:
+            raise UnavailableError("this replica no longer holds its head for this use of `pullpush resume`")
         await self.add_decisions(set(), resumption)
+        if self.decisions.resumption.generation != resumption.generation:
+            raise UnavailableError("this replica has followed another use of `pullpush resume` meanwhile")
         self._is_resume_requested = True
 
     def check_record(self, record: Record) -> None:
-        """Raises an error if the operator has given up `record`, or is about to."""
+        """Raises an error if the operator has given up `record`, or may have."""
         if self.decisions.resumption.gives_up(record):
             raise RefusedError("conflict", f"the operator resumed the run from before round {record.round}")
-        if self._held.gives_up(record) and time.monotonic() < self._held_at + HOLD_SECONDS:
-            raise UnavailableError(f"the operator is resuming the run from before round {record.round}")
+        if not self.decisions.resumption.knows_generation(record.generation):
+            raise UnavailableError(f"round {record.round} follows a `pullpush resume` that this replica does not know")
+        if any(hold.gives_up(record) for hold in self.decisions.holds):
+            raise UnavailableError(
+                f"the operator is resuming the run from before round {record.round}; if `pullpush resume` was "
+                "interrupted, repeat it with the replicas' newest round"
+            )
 
     async def advance_chain(self, record: Record) -> None:
         """Stores `record` and any earlier round that is missing. Call it inside `change_chain`."""

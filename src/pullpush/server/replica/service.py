@@ -47,6 +47,7 @@ class Replica(Service):
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
+        self.add_message_route(routes.RELEASE_HEAD, self._handle_release_head)
         self.add_message_route(routes.RESUME, self._handle_resume)
 
     async def run(self) -> None:
@@ -78,8 +79,11 @@ class Replica(Service):
             self._is_log_confirmed = False
             return self._follower.get_status()
 
-    async def _handle_hold_head(self, call: Call, resumption: Resumption) -> bool:
-        await self._follower.hold_head(resumption)
+    async def _handle_hold_head(self, call: Call, resumption: Resumption) -> int:
+        return await self._follower.hold_head(resumption)
+
+    async def _handle_release_head(self, call: Call, resumption: Resumption) -> bool:
+        await self._follower.release_head(resumption)
         return True
 
     async def _handle_resume(self, call: Call, resumption: Resumption) -> bool:
