@@ -99,7 +99,7 @@ class Connection:
         previous = self.announcement
         now = time.monotonic()
         if previous and announcement.head.round <= previous.head.round and announcement.head != previous.head:
-            if announcement.generation > previous.generation:
+            if announcement.generation != previous.generation:
                 self.error = IntegrityError(
                     f"the operator resumed the run from before round {previous.head.round}, which worker {self.index} "
                     "has seen; restart the worker"
