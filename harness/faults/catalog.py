@@ -222,6 +222,7 @@ def _orphan_record(cluster, generator):
     cluster.wait_for_rounds(generator.randint(1, 3))
     cluster.start(holder, *lost)
     yield holder
+    cluster.empty_diverged_replica(holder)
 
 
 def _fail_etcd_writes(cluster, generator):

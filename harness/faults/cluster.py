@@ -77,6 +77,18 @@ class FaultCluster(ClusterProcesses):
             statuses = self.wait_until(list_loaded_statuses, "a majority of replicas have read their disks")
             client.resume(max(0, *(status.head_round for status in statuses)))
 
+    def empty_diverged_replica(self, name):
+        """Does what a replica with given-up rounds tells the operator to do."""
+        with Client(self.config.path) as client:
+
+            def is_diverged():
+                status = client.get_replica_statuses()[name]
+                return status and status.is_diverged
+
+            self.wait_until(is_diverged, f"{name} has diverged")
+        self.remove_disk(name)
+        self.start(name)
+
     def stop_at_point(self, prefix, point):
         """Returns the first process named `prefix`* to pause itself at a point of instruments.POINTS.
 

@@ -193,6 +193,8 @@ class ReplicaView:
 
     def describe_remedy(self) -> str:
         """Returns what the operator can do about the absent replicas."""
+        if loading := sorted(name for name, status in self.statuses.items() if not status.is_loaded):
+            return f"{', '.join(loading)} is still reading its disk"
         remedy = (
             f"if that is lost for good, `pullpush resume --round {self.resumable_round}` goes on without its rounds"
         )
