@@ -42,6 +42,7 @@ def skip_fencing(name):
 
     async def overwrite_record(self, target):
         if 0 < target.round <= self.head_round:
+            self.store.get_path(target.round, "record").unlink()
             return self.store.write_record(target)
         await advance(self, target)
 

@@ -1,8 +1,10 @@
 """Atomic, durable and checksummed files."""
 
+import contextlib
+import errno
 import os
 import secrets
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -14,10 +16,36 @@ from pullpush.errors import IntegrityError
 TEMPORARY_SUFFIX = ".tmp"
 _DIGEST_SIZE = 32
 
+_pinned_paths: dict[Path, os.stat_result] = {}
+
 
 def compute_hash(payload: Bytes | bytes) -> str:
     """Returns the BLAKE3 hash of a payload."""
     return blake3(np.frombuffer(payload, np.uint8).data).hexdigest()
+
+
+@contextlib.contextmanager
+def pin_path(path: Path) -> Iterator[None]:
+    """Makes every write of this process fail once `path` no longer names its current inode.
+
+    Files are written by path, so without this a process would write into the next run that takes its directory's name.
+    """
+    descriptor = os.open(path, os.O_RDONLY)  # While it is open, no other file gets the inode's number.
+    _pinned_paths[path] = os.fstat(descriptor)
+    try:
+        yield
+    finally:
+        del _pinned_paths[path]
+        os.close(descriptor)
+
+
+def check_pinned_paths() -> None:
+    """Raises OSError if a path of `pin_path` was moved, deleted or replaced."""
+    for path, expected in list(_pinned_paths.items()):
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            if os.path.samestat(path.stat(), expected):
+                continue
+        raise OSError(errno.ESTALE, f"{path} was moved, deleted or replaced while this process was using it")
 
 
 def sync_directory(directory: Path) -> None:
@@ -32,6 +60,7 @@ def sync_directory(directory: Path) -> None:
 def create_directory(directory: Path, mode: int = 0o777) -> None:
     """Creates a directory and its parents so that they survive a power loss."""
     if not directory.is_dir():
+        check_pinned_paths()
         create_directory(directory.parent)
         directory.mkdir(mode, exist_ok=True)
         sync_directory(directory.parent)
@@ -46,6 +75,7 @@ def write_atomically(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o
             if fsync:
                 file.flush()
                 os.fsync(file.fileno())
+        check_pinned_paths()  # A directory that takes the name after this check has no `temporary` to rename.
         temporary.replace(path)
     finally:
         temporary.unlink(missing_ok=True)
@@ -63,6 +93,13 @@ def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
     for piece in pieces:
         digest.update(np.frombuffer(piece, np.uint8).data)
     write_durably(path, [*pieces, digest.digest()])
+
+
+def evict_from_page_cache(path: Path) -> None:
+    """Makes the next read of a synced file come from the disk, on systems that have `posix_fadvise`."""
+    if hasattr(os, "posix_fadvise"):
+        with contextlib.suppress(OSError), path.open("rb") as file:  # The read reports a missing file.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def read_range(path: Path, offset: int = 0, size: int = -1) -> Bytes:

@@ -19,6 +19,7 @@ def fork_history(directory, records, first_round):
         attempt = f"2-{record.round:012}"
         for path in directory.glob(f"rounds/*.{record.commit.attempt}.*"):
             path.rename(path.with_name(path.name.replace(record.commit.attempt, attempt)))
+        store.get_path(record.round, "record").unlink(missing_ok=True)
         store.write_record(
             replace(record, commit=replace(record.commit, attempt=attempt, parent_attempt=parent_attempt))
         )

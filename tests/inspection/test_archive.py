@@ -1,5 +1,7 @@
 """An archive is either complete or reported as incomplete, and a second `archive` repairs it."""
 
+import os
+
 import pytest
 
 import pullpush
@@ -35,18 +37,40 @@ def test_interrupted_archive_is_refused_until_it_is_completed(archive, tmp_path,
 def test_archive_of_an_unfinished_run_verifies_and_says_so(archive, tmp_path):
     assert "not finished" not in run_command("verify", archive)
     truncate_history(archive, 4)
+    Store(archive).write_timings(Store(archive).read_timings()[:4])
     copy = tmp_path / "copy"
     for arguments in [("verify", archive), ("archive", archive, copy), ("verify", copy)]:
         assert "the run had not finished at round 4" in run_command(*arguments)
         assert read_json(*arguments)["is_final"] is False
 
 
-@pytest.mark.parametrize("timed_round_count", [0, 1])
-def test_interrupted_archive_without_an_index_fails_verification(archive, timed_round_count):
+def truncate_unindexed_archive(archive, timed_round_count, *, are_timings_newer):
+    """Leaves rounds 0 to 4. Release 0.1.0 appended the timings as the last step of a copy."""
     truncate_history(archive, 4)
     store = Store(archive)
     store.write_timings(store.read_timings()[:timed_round_count])
-    with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,"):
+    os.utime(store.rounds_directory if are_timings_newer else archive / "timings.jsonl", (1, 1))
+
+
+@pytest.mark.parametrize("timed_round_count", [0, 1, 5, 6])
+def test_interrupted_archive_without_an_index_fails_verification(archive, timed_round_count):
+    truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=False)
+    with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,") as error:
+        run_command("verify", archive)
+    (archive / "archive.json").write_text(str(error.value).split(" write ")[1].split()[0])
+    assert read_json("verify", archive)["round"] == 4
+
+
+@pytest.mark.parametrize("timed_round_count", [1, 4, 6])
+def test_complete_archive_without_an_index_verifies_with_lost_or_later_timings(archive, timed_round_count):
+    truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=True)
+    assert read_json("verify", archive)["round"] == 4
+
+
+def test_extension_without_an_index_that_stopped_inside_a_round_fails_verification(archive):
+    truncate_unindexed_archive(archive, 4, are_timings_newer=False)
+    Store(archive).write_aggregate(5, "1-a", [b"aggregate"])
+    with pytest.raises(IntegrityError, match="a file of round 5"):
         run_command("verify", archive)
 
 

@@ -52,6 +52,7 @@ def test_older_round_of_another_history_is_refused(archive, read):
 def test_records_of_two_histories_are_not_returned_as_one(archive):
     records = read_records(archive)
     fork_history(archive, records, 2)
+    Store(archive).get_path(2, "record").unlink()
     Store(archive).write_record(records[2])
     with pullpush.Client(archive) as client, pytest.raises(IntegrityError, match="round 3 does not follow"):
         client.get_records()

@@ -61,7 +61,7 @@ def write_replicas(config, heads):
     for server, head in zip(config.get_servers("replica"), heads, strict=True):
         store = Store(config.get_data_directory(server.name))
         shutil.copytree(STORED_RUN.directory, store.directory)
-        for record in RECORDS[head.round + 1 :]:
+        for record in RECORDS[head.round :]:
             store.get_path(record.round, "record").unlink()
         store.write_record(head)
 

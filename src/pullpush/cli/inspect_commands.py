@@ -67,10 +67,12 @@ def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
 
     console = Console(stderr=True)
     with _open_run(run) as (client, _):
-        total = client.get_head().round + 1
+        total = client.get_manifest().settings.get("run.rounds", 0) + 1
         is_quiet = not console.is_terminal
         *_, record = track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)
-    _print_commit(as_json, record, f"Verified rounds 0 to {record.round}")
+        fields = {} if client.has_local_rounds else {"source": "servers"}
+    remark = f" on the servers, since {run} does not store them" if fields else ""
+    _print_commit(as_json, record, f"Verified rounds 0 to {record.round}{remark}", **fields)
 
 
 def archive(

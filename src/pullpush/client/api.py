@@ -6,11 +6,13 @@ import time
 from collections.abc import Iterator
 from os import PathLike
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
+from pullpush.client.local_copy import list_local_stores, select_stored_records
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
+from pullpush.client.revocations import read_revoked_workers
 from pullpush.concurrency import RETRY_SECONDS
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, RefusedError, RunFailedError, UnavailableError
@@ -24,6 +26,9 @@ from pullpush.storage.failure_file import read_failure_file
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import record_revocations
+
+if TYPE_CHECKING:
+    from pullpush.storage.model_state import ModelState
 
 _FAILURE_POLL_SECONDS = 2.0
 
@@ -50,6 +55,11 @@ class Client:
     def config(self) -> Config | None:
         """The newest valid version of the cluster file; None for an archive."""
         return self._reader.config
+
+    @property
+    def has_local_rounds(self) -> bool:
+        """Whether the given directory stores the rounds. Otherwise `verify` reads the servers."""
+        return bool(list_local_stores(self._reader))
 
     def close(self) -> None:
         """Closes the connections."""
@@ -116,12 +126,14 @@ class Client:
         """Replays the whole run and yields each record once it is checked. Raises IntegrityError at the first defect.
 
         Checks the hash chain, the quorum, that the stored aggregates and snapshots reproduce every model hash, and
-        that an archive was copied completely.
+        that an archive was copied completely. If the given directory stores rounds, only its own files count.
         """
         from pullpush.storage.verification import verify_rounds
 
-        records = self.get_records()
-        yield from verify_rounds(self._reader.run_read, self._models.get_state().slicing, records)
+        records = self._reader.get_committed_records()
+        if stores := list_local_stores(self._reader):
+            records = select_stored_records(stores, records)
+        yield from verify_rounds(self._reader.run_read, self._models.get_state().slicing, records, stores)
         if not self.config:
             check_unindexed_archive(self._reader.stores[0], records[-1])
 
@@ -129,13 +141,26 @@ class Client:
         """Copies the run to `directory`, or extends and repairs an earlier copy there. Returns the last record."""
         if Path(directory).resolve() in [store.directory.resolve() for store in self._reader.stores]:
             raise ConfigError(f"{directory} is where this run is read from; archive into another directory")
-        records = self.get_records()
+        records = self._reader.get_committed_records()
         if not self.config:
             check_unindexed_archive(self._reader.stores[0], records[-1])
         cluster_file = self.config.path if self.config else self._reader.path / CLUSTER_FILE_NAME
         slicing = self._models.get_state().slicing
-        write_archive(Store(Path(directory)), self._reader.run_read, slicing, records, self.get_timings(), cluster_file)
+        store = Store(Path(directory), bypass_page_cache=True)
+        timings = self._reader.get_timings()
+        revoked = self.get_revoked_workers()
+        write_archive(
+            store, self._reader.run_read, slicing, records, timings, cluster_file, self._replay_round, revoked
+        )
         return records[-1]
+
+    def _replay_round(self, round_number: int) -> "ModelState":
+        self._models.load_round(round_number)
+        return self._models.get_state()
+
+    def get_revoked_workers(self) -> set[int]:
+        """Returns the revocations that this machine's files and the replicas that answer hold, in a record or not."""
+        return read_revoked_workers(self._reader)
 
     def get_timings(self) -> list[RoundTimings]:
         """Returns the timings of the rounds that have them, in order."""

@@ -2,27 +2,29 @@
 
 import asyncio
 import contextlib
+import logging
 import operator
 import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
-from pullpush.concurrency import RETRY_SECONDS, LoopThread, start_task
+from pullpush.concurrency import RETRY_SECONDS, LoopThread, race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.storage.archive import check_archive_index
 from pullpush.storage.directory_source import DirectorySource
-from pullpush.storage.head import read_live_head, read_stored_head
+from pullpush.storage.head import MinorityHeadError, read_live_head, read_newest_majority_record, read_stored_head
 from pullpush.storage.record_chain import RecordChain
-from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.sources import Source
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 
 _Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
 
 
 class RunReader:
@@ -110,6 +112,8 @@ class RunReader:
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             try:
+                if refresh and isinstance(self._source, ReplicaSource):
+                    return self._thread.run(race(read(self._source), self._detect_outage(deadline)))
                 return self._thread.run(read(self._source))
             except UnavailableError:
                 if time.monotonic() > deadline or not self.config:
@@ -118,6 +122,34 @@ class RunReader:
             if refresh:
                 with contextlib.suppress(UnavailableError):
                     self._thread.run(self.read_head(None))
+
+    async def _detect_outage(self, deadline: float) -> NoReturn:
+        """Raises UnavailableError once no replica answers after `deadline`. A long download is no failure."""
+        while True:
+            await asyncio.sleep(max(deadline - time.monotonic() - STATUS_TIMEOUT_SECONDS, STATUS_TIMEOUT_SECONDS))
+            if not (await self.replicas.read_view(is_enough=lambda view: bool(view.statuses))).statuses:
+                raise UnavailableError(
+                    f"no replica answers, and timeout_seconds = {self._timeout_seconds:g} has passed"
+                )
+
+    def find_last_committed_round(self) -> tuple[int, MinorityHeadError | None]:
+        """Returns the newest round that is certainly committed and, if it may not be the head, the reason."""
+
+        async def find_round(_: Source) -> tuple[int, MinorityHeadError | None]:
+            try:
+                return (await self.read_head(None)).round, None
+            except MinorityHeadError as error:
+                record, self._source = await asyncio.to_thread(read_newest_majority_record, self.stores)
+                return record.round, error
+
+        return self.run_read(find_round, refresh=False)
+
+    def get_committed_records(self) -> list[Record]:
+        """Returns the records up to `find_last_committed_round`, and logs it if a minority holds later ones."""
+        last_round, head_error = self.find_last_committed_round()
+        if head_error:
+            _logger.warning("Rounds after %d are left out: only a minority of the replicas holds them", last_round)
+        return self.run_read(lambda source: self.read_records(source, 0, last_round))
 
     async def read_head(self, awaited_round: int | None) -> Record:
         """Returns the head and selects the source that has it. `awaited_round` is as in `read_live_head`."""
@@ -143,7 +175,9 @@ class RunReader:
         if self._head and round_number <= self._head.round:
             last_round = self._head.round
         elif self.config:
-            last_round = self.get_head().round
+            last_round, head_error = self.find_last_committed_round()
+            if head_error and round_number > last_round:
+                raise head_error
         else:  # The intact rounds of a damaged or incomplete archive stay readable by number.
             last_round = self.stores[0].find_last_round()
         if not 0 <= round_number <= last_round:

@@ -26,6 +26,8 @@ class ReplicaOverview(Struct, frozen=True):
     round: int | None
     free_bytes: int | None
     problem: str | None
+    is_loaded: bool = True
+    """False while it reads its disk, when `round` is unknown."""
 
 
 class Overview(Struct, kw_only=True):
@@ -123,5 +125,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> No
             if problem := replica.problem or (None if replica.is_ready else "catching up"):
                 unreachable.discard(server.name)  # The leader lists it for that problem.
             round_number = replica.head.round if replica.head else None
-            overview.replicas[server.name] = ReplicaOverview(round_number, replica.free_bytes, problem)
+            overview.replicas[server.name] = ReplicaOverview(
+                round_number, replica.free_bytes, problem, replica.is_loaded
+            )
     overview.servers = {name: name not in unreachable for name in config.servers}

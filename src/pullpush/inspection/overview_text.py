@@ -37,6 +37,7 @@ def format_overview(overview: Overview) -> str:
     for name, replica in overview.replicas.items():
         if replica.free_bytes is not None:
             details = ["empty" if replica.round is None else f"round {replica.round}"]
+            details = details if replica.is_loaded else ["reading its disk"]
             details += [f"{replica.free_bytes / 1e9:,.1f} GB free", *filter(None, [replica.problem])]
             rows.append(("Replica", f"{name}: {', '.join(details)}"))
     if leader and leader.membership_problem:

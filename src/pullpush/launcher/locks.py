@@ -9,12 +9,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from pullpush.errors import ConfigError
-from pullpush.files import create_directory
+from pullpush.files import create_directory, pin_path
 
 
 @contextlib.contextmanager
 def hold_lock(path: Path, holder: str) -> Iterator[None]:
-    """Holds an exclusive lock, which ends with this process. Raises ConfigError, naming `holder`, if it is taken."""
+    """Holds an exclusive lock, which ends with this process. Raises ConfigError, naming `holder`, if it is taken.
+
+    Once `path` no longer names the locked file, another launcher can lock it, so `check_pinned_paths` then raises.
+    """
     try:
         create_directory(path.parent)
         file = path.open("a")
@@ -28,7 +31,8 @@ def hold_lock(path: Path, holder: str) -> Iterator[None]:
         file.truncate(0)
         with contextlib.suppress(OSError):  # Servers must start on a full disk too.
             os.write(file.fileno(), f"{os.getpid()} {socket.gethostname()}".encode())
-        yield
+        with pin_path(path):
+            yield
 
 
 def stop_lock_holder(path: Path) -> bool:

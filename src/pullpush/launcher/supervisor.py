@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from pullpush.errors import CrashLoopError
+from pullpush.files import check_pinned_paths
 
 POLL_SECONDS = 0.05
 CRASH_LOOP_FAILURE_COUNT = 5
@@ -64,7 +65,11 @@ class Supervisor:
         self._stable_seconds = stable_seconds
 
     def poll(self, *, restart: bool = True) -> None:
-        """Detects exits and starts the restarts that are due. With `restart=False`, any exit finishes a process."""
+        """Detects exits and starts the restarts that are due. With `restart=False`, any exit finishes a process.
+
+        Raises OSError if the launcher's lock file is gone, since its processes may then be using another run's paths.
+        """
+        check_pinned_paths()
         now = time.monotonic()
         for entry in self._entries:
             if entry.is_finished:

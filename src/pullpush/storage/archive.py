@@ -3,24 +3,23 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Sequence
-from functools import partial
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec import Struct
 
+from pullpush.algorithm.kernels import Bytes
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import write_durably
-from pullpush.protocol.records import Record, RoundTimings
+from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.storage.blocking_read import ReadRunner
-from pullpush.storage.sources import Source
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
-    from pullpush.storage.model_state import Slicing
+    from pullpush.storage.model_state import ModelState, Slicing
 
 INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
@@ -28,11 +27,12 @@ _MAX_TIMINGS_LAG_ROUNDS = 2  # A round's timings are stored once the workers hav
 _REMEDY = "repeat `pullpush archive` to complete it"
 
 
-class ArchiveIndex(Struct, frozen=True, kw_only=True):
+class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The last round of an archive. It is written before the rounds, so an interrupted copy ends before it."""
 
     round: int
     model_hash: str
+    revoked: tuple[int, ...] = ()
 
 
 def write_archive(
@@ -42,18 +42,38 @@ def write_archive(
     records: Sequence[Record],
     timings: Sequence[RoundTimings],
     cluster_file: Path,
+    replay_round: Callable[[int], ModelState],
+    revoked: Collection[int],
 ) -> None:
     """Copies each of `records` that is missing or damaged in `store`, and the files beside `cluster_file`.
 
+    `replay_round` rebuilds a snapshot that cannot be read. `revoked` includes the revocations that are in no record.
     Raises ConfigError, before it writes anything, if `store` holds anything but an earlier copy of `records`.
     """
 
-    async def copy_round(record: Record, source: Source) -> None:
-        await source.copy_round(slicing, record, store)
+    def copy_round(record: Record) -> None:
+        commit = record.commit
+        if commit.round:
+            payloads = run_read(lambda source: source.read_aggregate(slicing, commit))
+            store.write_aggregate(commit.round, commit.attempt, payloads)
+        for index in slicing.list_stored_parts(commit.round):
+            store.write_snapshot_part(commit, index, read_snapshot_part(commit, index))
+        store.write_record(record)
+
+    def read_snapshot_part(commit: Commit, index: int) -> list[Bytes]:
+        try:
+            return [run_read(lambda source: source.read_snapshot_part(commit, index))]
+        except IntegrityError:  # Replicas write a snapshot after its record, and may have stopped in between.
+            if commit.round == 0:
+                raise
+            return replay_round(commit.round).get_snapshot_part(commit.round, index)
 
     _check_destination(store, records)
     store.create()
-    index = ArchiveIndex(round=records[-1].round, model_hash=records[-1].commit.model_hash)
+    with contextlib.suppress(IntegrityError):
+        revoked = {*revoked, *read_archived_revocations(store)}
+    head = records[-1].commit
+    index = ArchiveIndex(round=head.round, model_hash=head.model_hash, revoked=tuple(sorted(revoked)))
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
     if cluster_file.exists():
         write_durably(store.directory / CLUSTER_FILE_NAME, [cluster_file.read_bytes()])
@@ -62,7 +82,7 @@ def write_archive(
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number <= index.round])
     for record in records:
         if not _is_round_intact(store, slicing, record):
-            run_read(partial(copy_round, record))
+            copy_round(record)
 
 
 def check_archive_index(store: Store) -> None:
@@ -78,17 +98,36 @@ def check_archive_index(store: Store) -> None:
 
 
 def check_unindexed_archive(store: Store, head: Record) -> None:
-    """Raises IntegrityError if an archive without an index was interrupted.
-
-    Its writer stored the timings after the last round, so those of an interrupted copy end before its records do.
-    """
-    if head.commit.is_final or _read_index(store):
+    """Raises IntegrityError if an archive without an index, as release 0.1.0 wrote them, is incomplete."""
+    is_replica_directory = any(store.rounds_directory.glob("*.filter"))
+    if head.commit.is_final or _read_index(store) or is_replica_directory:
         return
-    if not any(entry.round >= head.round - _MAX_TIMINGS_LAG_ROUNDS for entry in store.read_timings()):
+    if evidence := _find_interruption(store, head.round):
+        index = msgspec.json.encode(ArchiveIndex(round=head.round, model_hash=head.commit.model_hash)).decode()
         raise IntegrityError(
-            f"the archive {store.directory} is incomplete: its last round, {head.round}, is not final and has no "
-            f"timings; {_REMEDY}"
+            f"the archive {store.directory} is incomplete: its last round, {head.round}, is not final, and {evidence}; "
+            f"{_REMEDY}, or, if it is meant to end there, write {index} to its {INDEX_FILE_NAME}"
         )
+
+
+def _find_interruption(store: Store, last_round: int) -> str | None:
+    """Returns the evidence that rounds are missing. The writer appended the timings after it had copied every round."""
+    if any(store.rounds_directory.glob(store.get_path(last_round + 1, "*").name)):
+        return f"it has a file of round {last_round + 1}"
+    if not (timings := store.read_timings()):
+        return "it has no timings"
+    if (store.directory / TIMINGS_FILE_NAME).stat().st_mtime_ns > store.rounds_directory.stat().st_mtime_ns:
+        return None
+    # Either `rounds/` changed after the writer's last step, or this is a copy with other modification times.
+    timed_round = max(entry.round for entry in timings)
+    if last_round - _MAX_TIMINGS_LAG_ROUNDS <= timed_round <= last_round:
+        return None
+    return f"its timings end at round {timed_round}"
+
+
+def read_archived_revocations(store: Store) -> tuple[int, ...]:
+    """Returns the workers that were revoked when the archive was written. Raises IntegrityError for a damaged index."""
+    return index.revoked if (index := _read_index(store)) else ()
 
 
 def _read_index(store: Store) -> ArchiveIndex | None:

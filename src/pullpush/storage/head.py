@@ -14,6 +14,10 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
 
 
+class MinorityHeadError(UnavailableError):
+    """The newest stored round is on a minority: either it never committed, or the other disks were rolled back."""
+
+
 async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> Record | None:
     """Takes the newest round among a majority of ready replicas, then waits until a majority holds it.
 
@@ -45,12 +49,23 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
 
 def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Record, DirectorySource]:
     """Returns the head of stopped replicas or of an archive, and a source that prefers the directories holding it."""
-    last_rounds = [store.find_last_round() for store in stores]
-    if (last_round := max(last_rounds, default=-1)) < 0:
+    if (last_round := max((store.find_last_round() for store in stores), default=-1)) < 0:
         raise UnavailableError("no replica answers, and no round is stored on this machine")
-    newest_stores = [
-        store for store, round_number in zip(stores, last_rounds, strict=True) if round_number == last_round
-    ]
+    return _read_majority_record(stores, last_round, is_archive=is_archive)
+
+
+def read_newest_majority_record(stores: Sequence[Store]) -> tuple[Record, DirectorySource]:
+    """Returns the newest record that a majority of stopped replicas hold. It is committed, but may not be the head."""
+    for round_number in range(max(store.find_last_round() for store in stores), 0, -1):
+        with contextlib.suppress(MinorityHeadError):
+            return _read_majority_record(stores, round_number, is_archive=False)
+    return _read_majority_record(stores, 0, is_archive=False)
+
+
+def _read_majority_record(
+    stores: Sequence[Store], last_round: int, *, is_archive: bool
+) -> tuple[Record, DirectorySource]:
+    newest_stores = [store for store in stores if store.find_last_round() >= last_round]
     records: dict[Store, Record] = {}
     for store in newest_stores:
         with contextlib.suppress(IntegrityError):
@@ -64,7 +79,8 @@ def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Reco
         replica_sets = ReplicaSets.from_names(head.membership.replicas, head.previous_replicas)
         is_on_majority = replica_sets.has_majority([store.directory.name for store in holders])
     if not is_on_majority:
-        raise UnavailableError(
-            f"round {last_round} is on a minority of replicas; resume the run, or read {holders[0].directory}"
+        raise MinorityHeadError(
+            f"round {last_round} is on a minority of replicas, so it may not be committed; resume the run, or name "
+            "an earlier round"
         )
     return head, DirectorySource(sorted(stores, key=lambda store: store not in holders))

@@ -10,10 +10,9 @@ from collections.abc import AsyncIterator, Sequence
 from typing import TYPE_CHECKING
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import gather_all, start_task, try_each
-from pullpush.errors import IntegrityError
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
+from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.records import Commit, Record
-from pullpush.storage.store import Store
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState, Slicing
@@ -55,15 +54,17 @@ class Source(ABC):
 
     async def load_newest_snapshot(self, state: ModelState, round_number: int) -> int:
         """Loads the newest readable snapshot that is not after `round_number`, and returns its round."""
-
-        async def load_round(snapshot_round: int) -> int:
-            await self.load_snapshot(state, (await self.read_record(snapshot_round)).commit)
-            return snapshot_round
-
         slicing = state.slicing
-        return await try_each(
-            range(slicing.get_snapshot_round(round_number), -1, -slicing.manifest.snapshot_interval), load_round
-        )
+        causes = []
+        for snapshot_round in range(slicing.get_snapshot_round(round_number), -1, -slicing.manifest.snapshot_interval):
+            # A replay from an older snapshot needs this record too. Its error ends the search if no replica answers.
+            commit = (await self.read_record(snapshot_round)).commit
+            try:
+                await self.load_snapshot(state, commit)
+                return snapshot_round
+            except TRANSIENT_ERRORS as error:
+                causes.append(str(error))
+        raise UnavailableError("; ".join(causes))
 
     async def iterate_aggregates(self, slicing: Slicing, commits: Sequence[Commit]) -> AsyncIterator[list[Bytes]]:
         """Yields the aggregate of each commit, reading ahead so that round trips and disk reads overlap."""
@@ -82,15 +83,6 @@ class Source(ABC):
         for commit in commits:
             payloads = await anext(aggregates)
             await asyncio.to_thread(state.apply_aggregate, payloads, commit.outer_coefficients)
-
-    async def copy_round(self, slicing: Slicing, record: Record, store: Store) -> None:
-        """Writes a round's files to `store`, the record last."""
-        commit = record.commit
-        if commit.round:
-            store.write_aggregate(commit.round, commit.attempt, await self.read_aggregate(slicing, commit))
-        for index in slicing.list_stored_parts(commit.round):
-            store.write_snapshot_part(commit, index, [await self.read_snapshot_part(commit, index)])
-        store.write_record(record)
 
 
 def check_parent(parent: Commit, commit: Commit) -> None:

@@ -22,15 +22,20 @@ TIMINGS_FILE_NAME = "timings.jsonl"
 
 
 class Store:
-    """Every write is durable when it returns. Every read is verified, and raises IntegrityError otherwise."""
+    """Every write is durable when it returns. Every read is verified, and raises IntegrityError otherwise.
 
-    def __init__(self, directory: Path) -> None:
+    With `bypass_page_cache`, reads come from the disk, so they detect damage beneath a cached file.
+    """
+
+    def __init__(self, directory: Path, *, bypass_page_cache: bool = False) -> None:
         self.directory = directory
+        self._bypass_page_cache = bypass_page_cache
         self.rounds_directory = directory / "rounds"
         self._timings_path = directory / TIMINGS_FILE_NAME
 
     def create(self) -> None:
         """Creates the directory if it is missing, and removes half-written files."""
+        files.check_pinned_paths()
         files.create_directory(self.rounds_directory)
         for path in self.rounds_directory.glob(f"*{files.TEMPORARY_SUFFIX}"):
             path.unlink()
@@ -40,18 +45,33 @@ class Store:
         """Returns the path of one of a round's files."""
         return self.rounds_directory / f"{round_number:08}.{suffix}"
 
+    def _prepare_read(self, round_number: int, suffix: str) -> Path:
+        path = self.get_path(round_number, suffix)
+        if self._bypass_page_cache:
+            files.evict_from_page_cache(path)
+        return path
+
     def find_last_round(self) -> int:
         """Returns the highest round with a record file, or -1."""
         names = os.listdir(self.rounds_directory) if self.rounds_directory.is_dir() else []
         return max((int(name[:8]) for name in names if name.endswith(".record") and name[:8].isdigit()), default=-1)
 
     def write_record(self, record: Record) -> None:
-        """Stores a record."""
-        files.write_checked(self.get_path(record.round, "record"), [msgspec.json.encode(record)])
+        """Stores a record. Raises IntegrityError if its round has another intact one."""
+        path = self.get_path(record.round, "record")
+        if self.find_record(record.round) not in (None, record):
+            raise IntegrityError(f"{path} holds another record of round {record.round}, which is not replaced")
+        files.write_checked(path, [msgspec.json.encode(record)])
+
+    def find_record(self, round_number: int) -> Record | None:
+        """Returns a round's record, or None if it is missing or damaged."""
+        with contextlib.suppress(IntegrityError):
+            return self.read_record(round_number)
+        return None
 
     def read_record(self, round_number: int) -> Record:
         """Returns a round's record."""
-        path = self.get_path(round_number, "record")
+        path = self._prepare_read(round_number, "record")
         record = msgspec.json.decode(files.read_checked(path).data, type=Record)
         if record.round != round_number:
             raise IntegrityError(f"{path} holds the record of round {record.round}")
@@ -67,7 +87,7 @@ class Store:
     def read_candidate(self, slicing: Slicing, round_number: int, attempt: str, index: int) -> Bytes:
         """Returns one slice of an attempt's aggregate. The caller must check it against the record's hash."""
         offset = sum(map(slicing.get_aggregate_size, range(index)))
-        path = self.get_path(round_number, f"{attempt}.aggregate")
+        path = self._prepare_read(round_number, f"{attempt}.aggregate")
         return files.read_range(path, offset, slicing.get_aggregate_size(index))
 
     def read_aggregate(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
@@ -84,10 +104,11 @@ class Store:
 
     def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
         """Returns one part of the state after `commit`."""
-        return files.read_checked(self.get_path(commit.round, f"{commit.attempt}.snapshot{index}"))
+        return files.read_checked(self._prepare_read(commit.round, f"{commit.attempt}.snapshot{index}"))
 
     def append_timings(self, timings: RoundTimings) -> None:
         """Stores a round's timings, without fsync."""
+        files.check_pinned_paths()
         with self._timings_path.open("ab") as file:
             file.write(b"\n" + msgspec.json.encode(timings))
 

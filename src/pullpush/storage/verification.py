@@ -9,29 +9,43 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import gather_all
 from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Commit, Record
+from pullpush.storage.archive import INDEX_FILE_NAME
 from pullpush.storage.blocking_read import ReadRunner
+from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.sources import Source
+from pullpush.storage.store import Store
 
 
-def verify_rounds(run_read: ReadRunner, slicing: Slicing, records: Sequence[Record]) -> Iterator[Record]:
-    """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked."""
+def verify_rounds(
+    run_read: ReadRunner, slicing: Slicing, records: Sequence[Record], stores: Sequence[Store]
+) -> Iterator[Record]:
+    """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked.
+
+    Reads only `stores`, or the source of `run_read` if there are none.
+    """
+    local_source = DirectorySource(stores) if stores else None
     state = ModelState(slicing)
     commits = [record.commit for record in records]
     read_ahead: AsyncIterator[list[Bytes]] | None = None
 
-    async def read_round(commit: Commit, source: Source) -> tuple[list[Bytes], list[Bytes]]:
+    async def read_round(commit: Commit, source: Source) -> tuple[list[Bytes], dict[int, Bytes]]:
         """Returns the aggregate and the snapshot of `commit`. After a failure, the read-ahead starts again."""
         nonlocal read_ahead
-        indices = slicing.list_stored_parts(commit.round)
+        source = local_source or source
+        indices = [
+            index
+            for index in slicing.list_stored_parts(commit.round)
+            if not _is_snapshot_part_pending(stores, commit, index, commits[-1].round)
+        ]
         parts = await gather_all(source.read_snapshot_part(commit, index) for index in indices)
         aggregates = read_ahead or source.iterate_aggregates(slicing, commits[commit.round :])
         read_ahead = None
         payloads = await anext(aggregates)
         read_ahead = aggregates
-        return payloads, parts
+        return payloads, dict(zip(indices, parts, strict=True))
 
-    run_read(lambda source: source.load_snapshot(state, commits[0]))
+    run_read(lambda source: (local_source or source).load_snapshot(state, commits[0]))
     yield records[0]
     for record in records[1:]:
         if len(set(record.contributors)) < record.quorum:
@@ -40,7 +54,14 @@ def verify_rounds(run_read: ReadRunner, slicing: Slicing, records: Sequence[Reco
         payloads, parts = run_read(partial(read_round, commit))
         state.apply_aggregate(payloads, commit.outer_coefficients)
         state.check_hash(commit)
-        for index, part in enumerate(parts):
+        for index, part in parts.items():
             if not np.array_equal(part, np.concatenate(state.get_snapshot_part(commit.round, index))):
                 raise IntegrityError(f"part {index} of the snapshot of round {commit.round} differs from the replay")
         yield record
+
+
+def _is_snapshot_part_pending(stores: Sequence[Store], commit: Commit, index: int, last_round: int) -> bool:
+    """Returns whether replicas have yet to write a part. They do so in the background, during the next round."""
+    if not stores or commit.round < max(last_round - 1, 1) or (stores[0].directory / INDEX_FILE_NAME).exists():
+        return False
+    return not any(store.get_path(commit.round, f"{commit.attempt}.snapshot{index}").exists() for store in stores)

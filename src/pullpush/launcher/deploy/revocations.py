@@ -21,9 +21,12 @@ def find_revoked_workers(config: Config) -> set[int]:
     revoked = set(config.revoked_workers) | read_revocations(config)
     with contextlib.suppress(FileNotFoundError, ValueError):
         revoked.update(msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).revoked)
-    is_archive = Store(config.path.parent).find_last_round() >= 0
-    source = config.path.parent if is_archive else config.path
-    with contextlib.suppress(PullPushError), Client(source, timeout_seconds=0) as client:
+    if Store(config.path.parent).rounds_directory.is_dir():
+        with Client(config.path.parent) as client:
+            # An incomplete archive raises IntegrityError, since its missing rounds may hold revocations.
+            return revoked.union(client.get_head().revoked, client.get_revoked_workers())
+    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
+        revoked.update(client.get_revoked_workers())
         revoked.update(client.get_head().revoked)
         revoked.update(client.get_status().revoked)
     return revoked

@@ -8,10 +8,9 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from pullpush.client.local_copy import LAUNCH_FILE_NAME
 from pullpush.errors import ConfigError
 from pullpush.files import compute_hash, write_durably
-
-FILE_NAME = "launch.json"
 
 
 class LaunchRecord(Struct, frozen=True, kw_only=True):
@@ -27,7 +26,7 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":
         """Returns the directory's record, if it has one."""
-        path = directory / FILE_NAME
+        path = directory / LAUNCH_FILE_NAME
         try:
             return msgspec.json.decode(path.read_bytes(), type=cls) if path.exists() else None
         except ValueError as error:
@@ -35,7 +34,7 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
 
     def save(self, directory: Path) -> None:
         """Writes the record durably."""
-        write_durably(directory / FILE_NAME, [msgspec.json.format(msgspec.json.encode(self)), b"\n"])
+        write_durably(directory / LAUNCH_FILE_NAME, [msgspec.json.format(msgspec.json.encode(self)), b"\n"])
 
     def check_options(self, directory: Path, options: Mapping[str, Any]) -> None:
         """Raises ConfigError, naming the first difference, unless `options` describes the same run."""

@@ -12,7 +12,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.concurrency import Signal, start_task
 from pullpush.errors import IntegrityError, RefusedError
-from pullpush.files import compute_hash, sync_directory
+from pullpush.files import check_pinned_paths, compute_hash, sync_directory
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.records import AttemptId, Commit, Record
@@ -35,7 +35,7 @@ class Chain:
     def __init__(self, store: Store, peers: ReplicaSource) -> None:
         self.store = store
         self._peers = peers
-        self.source = RepairingSource(store, peers)
+        self.source = RepairingSource(store, peers, lambda: self.head)
         self.filter_files = FilterFiles(store)
         self.lock = asyncio.Lock()
         self.changed = Signal()
@@ -130,6 +130,7 @@ class Chain:
         _logger.warning("abandoning the record of round %d: a majority of replicas holds another", self.head_round)
         path = self.store.get_path(self.head_round, "record")
         assert self.head is not None
+        check_pinned_paths()
         path.rename(path.with_suffix(f".{self.head.commit.attempt}.abandoned"))
         sync_directory(path.parent)
         self.head = None

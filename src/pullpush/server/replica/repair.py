@@ -4,15 +4,19 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Callable
+
+import msgspec
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import TRANSIENT_ERRORS
 from pullpush.errors import IntegrityError
+from pullpush.protocol import routes
 from pullpush.protocol.records import Commit, Record
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.replica_source import ReplicaSource
-from pullpush.storage.sources import Source
+from pullpush.storage.sources import Source, check_parent
 from pullpush.storage.store import Store
 
 _SCRUB_IDLE_FACTOR = 19  # Scrubbing takes a twentieth of the time.
@@ -24,8 +28,9 @@ _logger = logging.getLogger(__name__)
 class RepairingSource(Source):
     """Reads the local store. Whatever is missing or damaged there is fetched from a peer and stored durably."""
 
-    def __init__(self, store: Store, peers: ReplicaSource) -> None:
+    def __init__(self, store: Store, peers: ReplicaSource, get_head: Callable[[], Record | None]) -> None:
         self._store = store
+        self._get_head = get_head
         self._peers = peers
         self.local = DirectorySource([store])
 
@@ -34,10 +39,43 @@ class RepairingSource(Source):
             return await self.local.read_records(first, last)
         except IntegrityError as error:
             _logger.warning("repairing records %d to %d: %s", first, last, error)
-        records = await self._peers.read_records(first, last)
-        for record in records:
-            await asyncio.to_thread(self._store.write_record, record)
-        return records
+        child = await asyncio.to_thread(self._find_descendant, last)
+        records = []
+        for round_number in range(child.round, first - 1, -1):
+            record = await asyncio.to_thread(self._store.find_record, round_number)
+            if record is None:
+                record = child if child.round == round_number else await self._fetch_parent(child)
+                self._restore_record(record, child)
+            records.append(record)
+            child = record
+        return [record for record in reversed(records) if record.round <= last]
+
+    def _find_descendant(self, round_number: int) -> Record:
+        """Returns this replica's first intact record from `round_number` on, which may be its head in memory."""
+        head = self._get_head()
+        for number in range(round_number, (head.round if head else self._store.find_last_round()) + 1):
+            if record := self._store.find_record(number):
+                return record
+        if head is None or head.round < round_number:
+            raise IntegrityError(f"{self._store.directory} has no intact record of round {round_number} or a later one")
+        return head
+
+    async def _fetch_parent(self, child: Record) -> Record:
+        """Returns the record that `child` names. A peer's record of that round may belong to another history."""
+
+        def is_parent(payload: Bytes) -> bool:
+            check_parent(routes.RECORDS.decode_reply(payload.data)[0].commit, child.commit)
+            return True
+
+        bounds = msgspec.msgpack.encode((child.round - 1, child.round - 1))
+        payload = await self._peers.fetch(routes.RECORDS.get_path(), bounds, is_parent)
+        return routes.RECORDS.decode_reply(payload.data)[0]
+
+    def _restore_record(self, record: Record, descendant: Record) -> None:
+        """Does not yield to the event loop, so the chain cannot set rounds aside between the check and the write."""
+        if descendant not in (self._get_head(), self._store.find_record(descendant.round)):
+            raise IntegrityError(f"round {descendant.round} was set aside during the repair of round {record.round}")
+        self._store.write_record(record)
 
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
         with contextlib.suppress(IntegrityError):
@@ -80,11 +118,12 @@ class RepairingSource(Source):
     def _verify_round(self, slicing: Slicing, round_number: int) -> float:
         """Returns the seconds that the reads took, which leaves out any wait for a busy event loop."""
         started_at = time.monotonic()
-        commit = self._store.read_record(round_number).commit
+        store = Store(self._store.directory, bypass_page_cache=True)
+        commit = store.read_record(round_number).commit
         for index in slicing.indices if round_number else ():
-            self._store.read_aggregate(slicing, commit, index)
+            store.read_aggregate(slicing, commit, index)
         for index in slicing.list_stored_parts(round_number):
-            self._store.read_snapshot_part(commit, index)
+            store.read_snapshot_part(commit, index)
         return time.monotonic() - started_at
 
     async def _repair_round(self, slicing: Slicing, round_number: int) -> None:

@@ -10,6 +10,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import gather_all, race
 from pullpush.config import Config
 from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.files import check_pinned_paths, pin_path
 from pullpush.protocol import routes
 from pullpush.protocol.messages import PrepareReply, PrepareRequest, ReplicaStatus
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
@@ -51,7 +52,19 @@ class Replica(Service):
         self.add_message_route(routes.RESUME, self._handle_resume)
 
     async def run(self) -> None:
-        await race(self._follower.run(), self._scrub_disk())
+        while not self._store.rounds_directory.is_dir():
+            try:
+                await self._follower.change_chain(lambda: asyncio.to_thread(self._store.create))
+            except UnavailableError:  # The status has the cause, such as a full disk.
+                await asyncio.sleep(SYNC_SECONDS)
+        with pin_path(self._store.rounds_directory):
+            await race(self._follower.run(), self._scrub_disk(), self._watch_directory())
+
+    async def _watch_directory(self) -> None:
+        """Raises OSError once the rounds that the status reports are gone. A restart then reads the disk as it is."""
+        while True:
+            check_pinned_paths()
+            await asyncio.sleep(SYNC_SECONDS)
 
     async def _scrub_disk(self) -> None:
         while True:

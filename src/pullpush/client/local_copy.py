@@ -1,0 +1,37 @@
+"""Finds the rounds that a run's own directory holds, which `verify` must check even while servers answer.
+
+The cluster file in a backup names the original's servers, so their answers say nothing about the backup.
+"""
+
+from collections.abc import Sequence
+
+from pullpush.client.reader import RunReader
+from pullpush.errors import IntegrityError
+from pullpush.protocol.records import Record
+from pullpush.storage.store import Store
+
+LAUNCH_FILE_NAME = "launch.json"
+"""Marks the output directory of `demo` or `run`, which has every replica's directory."""
+
+
+def list_local_stores(reader: RunReader) -> list[Store]:
+    """Returns the archive or the replicas' directories, or nothing if the rounds are stored on other hosts."""
+    directories = [reader.path]
+    if config := reader.config:
+        directories = [config.get_data_directory(replica.name) for replica in config.get_servers("replica")]
+        present_count = sum(directory.is_dir() for directory in directories)
+        required_count = 1 if config.is_single_host else config.replica_majority
+        if present_count < required_count and not config.resolve_path(LAUNCH_FILE_NAME).exists():
+            return []
+    return [Store(directory, bypass_page_cache=True) for directory in directories]
+
+
+def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) -> list[Record]:
+    """Returns `records` up to the last round of `stores`. Raises IntegrityError if no store has one of those intact."""
+    last_round = max(0, *(store.find_last_round() for store in stores))
+    stored_records = list(records[: last_round + 1])
+    for record in stored_records:
+        if not any(store.find_record(record.round) == record for store in stores):
+            directories = ", ".join(str(store.directory) for store in stores)
+            raise IntegrityError(f"the committed record of round {record.round} is missing or damaged in {directories}")
+    return stored_records

@@ -1,0 +1,124 @@
+"""Readers of a run's own directories: backups, and runs that stopped at an inconvenient moment."""
+
+import shutil
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import pullpush
+from harness.clusters import start_array_cluster
+from pullpush.config import Config, RunSettings
+from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.launcher.deploy.revocations import find_revoked_workers
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.storage.replica_source import ReplicaSource
+from tests.inspection.commands import read_json, run_command
+from tests.inspection.histories import truncate_history
+
+TENSORS = {"weight": np.zeros(4, np.float32)}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """A finished run of five rounds whose servers are up."""
+    run = RunSettings(rounds=5, local_steps=1, snapshot_interval=1)
+    with start_array_cluster(tmp_path / "run", TENSORS, run) as cluster:
+        with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.parameters += 1
+                worker.finish_round(1, 1.0)
+        yield cluster
+
+
+def create_stopped_run(directory, archive, heads):
+    with LocalCluster.create(directory, RunSettings(rounds=9), worker_count=20) as cluster:
+        for server, head_round in zip(cluster.config.get_servers("replica"), heads, strict=True):
+            truncate_history(shutil.copytree(archive, cluster.config.get_data_directory(server.name)), head_round)
+    return directory
+
+
+def test_backup_is_verified_by_its_own_files_while_the_original_is_live(cluster, tmp_path):
+    def create_backup(name, *omitted):
+        for process in cluster.processes.values():
+            process.send_signal(signal.SIGSTOP)
+        ignore = shutil.ignore_patterns("*.tmp", "*.filter", *omitted)
+        backup = shutil.copytree(tmp_path / "run", tmp_path / name, ignore=ignore)
+        for process in cluster.processes.values():
+            process.send_signal(signal.SIGCONT)
+        return backup
+
+    with pytest.raises(IntegrityError, match="aggregate cannot be read"):
+        run_command("verify", create_backup("no-aggregates", "*.aggregate"))
+    with pytest.raises(IntegrityError, match="record of round 2"):
+        run_command("verify", create_backup("no-record", "*2.record"))
+    assert read_json("verify", create_backup("older", "00000005.*"))["round"] == 4
+    assert "source" not in read_json("verify", create_backup("whole"))
+    assert read_json("verify", create_backup("operator", "data"))["source"] == "servers"
+    (tmp_path / "run" / "launch.json").touch()
+    with pytest.raises(IntegrityError, match="record of round 0"):
+        run_command("verify", create_backup("no-data", "data"))
+
+
+@pytest.mark.parametrize("head_round", [4, 5])
+def test_run_that_stopped_before_its_snapshot_is_verified_and_archived(archive, tmp_path, head_round):
+    run = create_stopped_run(tmp_path / "run", archive, [head_round] * 3)
+    for path in run.glob("data/*/rounds/00000004.*.snapshot*"):
+        path.unlink()
+    assert read_json("verify", run)["round"] == head_round
+    run_command("archive", run, tmp_path / "copy")
+    assert read_json("verify", tmp_path / "copy")["round"] == head_round
+    next(tmp_path.glob("copy/rounds/00000004.*.snapshot0")).unlink()
+    with pytest.raises(IntegrityError, match="snapshot0"):
+        run_command("verify", tmp_path / "copy")
+
+
+def test_run_that_stopped_inside_a_commit_serves_its_rounds_but_no_head(archive, tmp_path):
+    run = create_stopped_run(tmp_path / "run", archive, [6, 5, 5])
+    with pullpush.Client(run / "cluster.toml", timeout_seconds=0) as client:
+        assert client.export(tmp_path / "model.safetensors", 5).round == 5
+        assert client.archive(tmp_path / "copy").round == 5
+        assert [record.round for record in client.verify()] == list(range(6))
+        for read in (client.get_head, client.get_model, lambda: client.get_model(6)):
+            with pytest.raises(UnavailableError, match="round 6 is on a minority"):
+                read()
+    assert read_json("verify", tmp_path / "copy")["is_final"] is False
+
+
+def test_download_ends_at_the_timeout_if_the_replicas_stop_answering(cluster, monkeypatch):
+    read_snapshot_part = ReplicaSource.read_snapshot_part
+    pause_times = []
+
+    async def pause_and_read(*arguments):
+        for process in cluster.processes.values():
+            process.send_signal(signal.SIGSTOP)
+        pause_times.append(time.monotonic())
+        return await read_snapshot_part(*arguments)
+
+    monkeypatch.setattr(ReplicaSource, "read_snapshot_part", pause_and_read)
+    with pullpush.Client(cluster.config.path, timeout_seconds=3) as client, pytest.raises(UnavailableError):
+        client.get_model()
+    assert time.monotonic() - pause_times[0] < 15
+
+
+def test_archive_keeps_a_revocation_that_is_in_no_record(tmp_path):
+    run = RunSettings(rounds=5, local_steps=1, quorum=1)
+    with start_array_cluster(tmp_path / "run", TENSORS, run, worker_count=2) as cluster:
+        operator = shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
+        with pullpush.Client(cluster.config.path) as client:
+            client.get_head()
+            client.revoke(1)
+        (cluster.config.credentials_directory / "worker-1.revoked").unlink()  # As if another machine had revoked it.
+        run_command("archive", operator, tmp_path / "live")
+    run_command("archive", tmp_path / "run", tmp_path / "stopped")
+    run_command("archive", tmp_path / "stopped", tmp_path / "copy")
+    for name in ("run", "live", "stopped", "copy"):
+        assert find_revoked_workers(Config.load(tmp_path / name / "cluster.toml")) == {1}, name
+
+
+def test_incomplete_archive_is_refused_as_a_template(archive, tmp_path):
+    run_command("archive", archive, tmp_path / "copy")
+    truncate_history(tmp_path / "copy", 3)
+    with pytest.raises(IntegrityError, match="incomplete"):
+        find_revoked_workers(Config.load(tmp_path / "copy" / "cluster.toml"))
