@@ -47,6 +47,7 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     data_directory: str = "data"
     credentials_directory: str = "credentials"
     initial_model: str = "initial.safetensors"
+    revision: Count | None = None
     revoked_workers: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
 
 

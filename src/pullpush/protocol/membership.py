@@ -1,11 +1,30 @@
 """Who takes part in a run. Every record stores it, so that no single process's cluster file decides it."""
 
 import itertools
+from datetime import UTC, datetime
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 
 from pullpush.config import Config, WorkerGroup
+
+
+class Pacing(Struct, frozen=True, omit_defaults=True):
+    """The settings of `[run]` that decide how much training a round contains."""
+
+    finish_by: datetime | None = None
+    deadline_seconds: float | None = None
+    min_local_steps: int | None = None
+
+
+class FileVersion(NamedTuple):
+    """Orders the versions of a run's cluster file. See journal/loss-9-old-cluster-files.md."""
+
+    revision: int = 0
+    """`run.revision`, or 0 if the file has none."""
+    edited_round: int = 0
+    """The round that was open when a replica saw its file change, or 0 if it saw no change."""
 
 
 class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -18,16 +37,24 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     quorum: int
     replicas: tuple[str, ...]
     """Their names, sorted."""
+    has_default_quorum: bool = False
+    pacing: Pacing | None = None
+    """Earlier releases stored none."""
+    file_version: FileVersion | None = None
+    """That of the newest cluster files that the run has adopted. Older files change nothing."""
 
     @classmethod
     def from_config(cls, config: Config) -> "Membership":
         """Returns the membership that a cluster file proposes."""
+        run = config.run
         has_shard_sizes = config.document.workers[0].shard_sizes is not None
         return cls(
             site_runs=tuple((site, len(list(run))) for site, run in itertools.groupby(config.worker_sites)),
             shard_sizes=tuple(config.shard_sizes) if has_shard_sizes else (),
             quorum=config.quorum,
             replicas=tuple(sorted(replica.name for replica in config.get_servers("replica"))),
+            has_default_quorum=run.quorum is None,
+            pacing=Pacing(run.finish_by and run.finish_by.astimezone(UTC), run.deadline_seconds, run.min_local_steps),
         )
 
     @property
@@ -36,14 +63,15 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return sum(count for _, count in self.site_runs)
 
     def apply_to(self, config: Config) -> Config:
-        """Returns `config` with these workers and this quorum in place of its own."""
+        """Returns `config` with these workers, this quorum and this pacing in place of its own."""
         groups = []
         first_index = 0
         for site, count in self.site_runs:
             shard_sizes = self.shard_sizes[first_index : first_index + count] or None
             groups.append(WorkerGroup(host="unknown", site=site, count=count, shard_sizes=shard_sizes))
             first_index += count
-        run = msgspec.structs.replace(config.run, quorum=self.quorum, revoked_workers=None)
+        pacing = msgspec.structs.asdict(self.pacing) if self.pacing else {}
+        run = msgspec.structs.replace(config.run, quorum=self.quorum, revoked_workers=None, **pacing)
         return Config(msgspec.structs.replace(config.document, run=run, workers=tuple(groups)), config.path)
 
 

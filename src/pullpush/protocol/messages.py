@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
-from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 
 PROTOCOL_VERSION = 3
@@ -155,6 +155,13 @@ class PrepareReply(Struct, frozen=True):
     aggregate_hashes: tuple[str, ...] = ()
 
 
+class Introduction(Struct, frozen=True):
+    """Replica to replica: the position of its head, and the addresses of that round's replicas."""
+
+    position: tuple[int, int]
+    replicas: tuple[ServerSpec, ...]
+
+
 class ReplicaStatus(Struct, frozen=True):
     """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
 
@@ -176,8 +183,11 @@ class ReplicaStatus(Struct, frozen=True):
     """The newest committed round whose rule state it holds."""
     proposed_membership: Membership | None = None
     """What its cluster file says."""
+    file_version: FileVersion = FileVersion()
     listed_servers: tuple[ServerSpec, ...] = ()
     """The coordinators, replicas and etcd members of its cluster file."""
+    unlisted_replicas: tuple[ServerSpec, ...] = ()
+    """The run's replicas that its cluster file lacks, and that a peer has introduced."""
 
     @property
     def head_round(self) -> int:

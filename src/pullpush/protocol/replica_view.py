@@ -181,7 +181,9 @@ class ReplicaView:
                 confirming_count += 1
             else:
                 disputing.append(name)
-        if disputing and len(disputing) >= confirming_count:
+        revision = self._config.run.revision or 0
+        is_newest = all(0 < self.statuses[name].file_version.revision < revision for name in disputing)
+        if disputing and len(disputing) >= confirming_count + is_newest:
             raise UnavailableError(
                 f"the cluster file of {', '.join(sorted(disputing))} has another address for {server.name} than "
                 f"{server.host}:{server.port}; stop this host if it was replaced, or else copy its file to theirs"

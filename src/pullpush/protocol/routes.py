@@ -7,6 +7,7 @@ import msgspec
 
 from pullpush.protocol.messages import (
     Announcement,
+    Introduction,
     JoinReply,
     PrepareReply,
     PrepareRequest,
@@ -86,6 +87,7 @@ ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)
 RELEASE_HEAD = MessageRoute[Resumption, bool]("release-head", _OPERATOR)
 RESUME = MessageRoute[Resumption, bool]("resume", _OPERATOR)
+INTRODUCE = MessageRoute[Introduction, bool]("introduce", ("replica",))
 REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", _READERS)
 LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", _READERS)
 RECORDS = MessageRoute[tuple[int, int], list[Record]]("records", _READERS)

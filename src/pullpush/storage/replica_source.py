@@ -50,9 +50,7 @@ class ReplicaSource(Source):
     def list_replicas(self) -> list[str]:
         """Returns the replicas in the order in which to try them."""
         cutoff = asyncio.get_running_loop().time() - _FAILURE_BACKOFF_SECONDS
-        replicas = [
-            replica for replica in self._transport.config.get_servers("replica") if replica.name != self._excluded
-        ]
+        replicas = [replica for replica in self._transport.get_replicas().values() if replica.name != self._excluded]
         replicas.sort(
             key=lambda replica: (max(self._failed_at.get(replica.name, cutoff), cutoff), replica.site != self._site)
         )
@@ -160,9 +158,17 @@ class ReplicaSource(Source):
                     replies[name] = await self._transport.call(name, route, message)
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self.record_failure(name)
+                self._transport.reported_replicas.pop(name, None)
+            if isinstance(status := replies.get(name), ReplicaStatus):
+                self._transport.reported_replicas[name] = status.unlisted_replicas
 
-        for finished in asyncio.as_completed([start_task(call_replica(name)) for name in self.list_replicas()]):
-            await finished
-            if is_enough(replies):
+        tasks: dict[str, asyncio.Task[None]] = {}
+        while not (replies and is_enough(replies)):
+            # A reply can name further replicas.
+            tasks |= {name: start_task(call_replica(name)) for name in self.list_replicas() if name not in tasks}
+            if not (pending := [task for task in tasks.values() if not task.done()]):
                 break
+            done, _ = await asyncio.wait(pending, return_when="FIRST_COMPLETED")
+            for task in done:
+                task.result()
         return dict(replies)

@@ -11,7 +11,7 @@ import numpy as np
 from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.config import Config
+from pullpush.config import Config, ServerSpec
 from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.routes import MessageRoute, Reply, Request
@@ -53,6 +53,8 @@ class Transport:
 
     def __init__(self, config: Config, identity: Identity) -> None:
         self.config = config
+        self.reported_replicas: dict[str, tuple[ServerSpec, ...]] = {}
+        """The `unlisted_replicas` of each replica's newest status."""
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity),
             limit=0,
@@ -78,8 +80,13 @@ class Transport:
         async for config in watch_cluster_file(self.config):
             self.config = config
 
+    def get_replicas(self) -> dict[str, ServerSpec]:
+        """Returns the replicas of the cluster file, and those of the run that it lacks, by name."""
+        reported = [spec for specs in self.reported_replicas.values() for spec in specs]
+        return {spec.name: spec for spec in (*reported, *self.config.get_servers("replica"))}
+
     def _get_address(self, server: str, path: str) -> dict[str, Any]:
-        if (spec := self.config.servers.get(server)) is None:
+        if (spec := self.config.servers.get(server) or self.get_replicas().get(server)) is None:
             raise UnavailableError(f"{server} is not in {self.config.path}")
         url = URL.build(scheme="https", host=spec.host, port=spec.port, path=path)
         return {"url": url, "server_hostname": Identity(spec.role, spec.name).dns_name}

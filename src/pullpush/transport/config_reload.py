@@ -36,6 +36,4 @@ def _reload_config(previous: Config) -> Config:
     config = Config.load(previous.path)
     if get_fixed_settings(config) != get_fixed_settings(previous):
         raise ConfigError("rounds, local_steps and [algorithm] cannot change during a run")
-    if config.worker_count < previous.worker_count:
-        raise ConfigError("workers cannot be removed during a run; revoke them")
     return config

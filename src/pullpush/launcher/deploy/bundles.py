@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
@@ -19,6 +20,8 @@ from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIEN
 
 RUN_ID_FILE_NAME = "run.id"
 """Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
+
+REVISION_FILE_NAME = "revision.json"
 
 BUNDLES_DIRECTORY_NAME = "bundles"
 WORKER_BUNDLES_DIRECTORY_NAME = "worker-bundles"
@@ -114,7 +117,7 @@ def write_bundles(config: Config) -> list[Bundle]:
         if bundle.is_for_servers and bundle.host in model_hosts:
             _copy_file(config.initial_model_path, bundle.directory / run.initial_model, 0o644)
     first_path, *other_paths = (bundle.directory / CLUSTER_FILE_NAME for bundle in bundles)
-    replace(config.document, run=run).save(first_path)
+    replace(config.document, run=replace(run, revision=_assign_revision(config))).save(first_path)
     for path in other_paths:
         _copy_file(first_path, path, 0o644)
     return bundles
@@ -125,6 +128,22 @@ def list_obsolete_bundles(config: Config) -> list[Path]:
     parents = map(config.resolve_path, (BUNDLES_DIRECTORY_NAME, WORKER_BUNDLES_DIRECTORY_NAME))
     directories = {path for parent in parents for path in parent.glob("*")}
     return sorted(directories - {bundle.directory for bundle in list_bundles(config)})
+
+
+def _assign_revision(config: Config) -> int:
+    """Returns the `run.revision` of the bundles. It grows whenever the operator's file has changed."""
+    path = config.credentials_directory / REVISION_FILE_NAME
+    content_hash = files.compute_hash(msgspec.json.encode(config.document))
+    revision, previous_hash = 0, ""
+    if path.exists():
+        try:
+            revision, previous_hash = msgspec.json.decode(path.read_bytes(), type=tuple[int, str])
+        except msgspec.DecodeError:
+            raise ConfigError(f"{path} is damaged; delete it, and set run.revision above that of the bundles") from None
+    if content_hash != previous_hash:
+        revision = max(revision + 1, config.run.revision or 0)
+        files.write_durably(path, [msgspec.json.encode((revision, content_hash))], 0o600)
+    return revision
 
 
 def _remove_outdated_certificates(config: Config, directory: Path) -> None:

@@ -84,6 +84,7 @@ def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -
     finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
     run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
     if run != config.run:
+        run = replace(run, revision=(run.revision or 0) + 1)
         config = Config(replace(config.document, run=run), config.path)
         config.document.save(config.path)
     return config

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 
 
@@ -17,10 +17,21 @@ class MembershipPlan(NamedTuple):
 
 def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     """Adopts what the cluster files of a majority of the replicas propose, as far as that is safe."""
+    known_version = committed.file_version or FileVersion()
     proposed = view.find_proposed_membership()
     if proposed is None:
-        disagreement = "the replicas' cluster files disagree on the workers, the quorum or the replicas"
+        disagreement = "the replicas' cluster files disagree on the workers, the quorum, the replicas or the deadlines"
         return MembershipPlan(committed, disagreement if view.has_majority() else None)
+    version = find_file_version(view, proposed, known_version)
+    adopted = msgspec.structs.replace(proposed, file_version=version or committed.file_version)
+    if proposed.has_default_quorum and committed.has_default_quorum:  # The formula can fall as workers are added.
+        adopted = msgspec.structs.replace(adopted, quorum=max(proposed.quorum, committed.quorum))
+    if version is None and adopted != committed:
+        return MembershipPlan(
+            committed,
+            "most replicas have an older cluster file than the run has adopted, which is ignored; copy the newest "
+            f"bundles to their hosts, or, to use that file, set run.revision = {known_version.revision + 1} in it",
+        )
     if proposed.worker_count < committed.worker_count:
         return MembershipPlan(
             committed,
@@ -28,12 +39,26 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
             "ignored; workers cannot be removed, only revoked",
         )
     if problem := _find_replica_problem(committed, proposed, view):
-        return MembershipPlan(msgspec.structs.replace(proposed, replicas=committed.replicas), problem)
+        return MembershipPlan(msgspec.structs.replace(adopted, replicas=committed.replicas), problem)
     if differing := sorted(name for name, status in view.ready.items() if status.proposed_membership != proposed):
-        return MembershipPlan(
-            proposed, f"the cluster file of {', '.join(differing)} has other workers, replicas or quorum than the run"
-        )
-    return MembershipPlan(proposed)
+        difference = "has other workers, replicas, quorum or deadlines than the run"
+        return MembershipPlan(adopted, f"the cluster file of {', '.join(differing)} {difference}")
+    return MembershipPlan(adopted)
+
+
+def find_file_version(view: ReplicaView, proposed: Membership, known: FileVersion) -> FileVersion | None:
+    """Returns the version of the files that propose `proposed`, or None if all are older than `known`."""
+    versions = [
+        FileVersion(status.file_version.revision or known.revision, status.file_version.edited_round)
+        for status in view.ready.values()
+        if status.proposed_membership == proposed
+    ]
+    # The earliest sighting counts, so that every replica that saw this edit goes on supporting it.
+    return max(
+        (version for version in versions if version >= known),
+        key=lambda version: (version.revision, version.edited_round > 0, -version.edited_round),
+        default=None,
+    )
 
 
 def _find_replica_problem(committed: Membership, proposed: Membership, view: ReplicaView) -> str | None:

@@ -8,6 +8,7 @@ import time
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
@@ -16,7 +17,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS
-from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import (
     FORMAT_VERSION,
     AttemptId,
@@ -31,6 +32,7 @@ from pullpush.server.commit_log.interface import CommitLog, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.placement import choose_slice_count
+from pullpush.server.coordinator.reconfiguration import find_file_version
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
@@ -141,16 +143,17 @@ async def recover_run(
 def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membership:
     """Returns the membership of a run whose records have none yet."""
     membership = view.find_proposed_membership()
-    is_unanimous = all(status.proposed_membership == membership for status in view.valid.values())
+    proposals = [status.proposed_membership for status in view.valid.values()]
+    is_unanimous = len({proposal and replace(proposal, pacing=None) for proposal in proposals}) == 1
     if membership is None or not is_unanimous or view.replica_sets.names != set(membership.replicas):
         raise UnavailableError(
-            "the servers' cluster files disagree on the workers, the quorum or the replicas; copy the same file to "
-            "every host"
+            "the servers' cluster files disagree on the workers, the quorum, the replicas or the deadlines; copy "
+            "the same file to every host"
         )
     known_workers = [*head.earlier_nonces, *(member.worker for member in head.sealed)] if head else []
     if (last_index := max(known_workers, default=0)) >= membership.worker_count:
         raise ConfigError(f"the run has a worker {last_index}, which the cluster file lacks; restore its entry")
-    return membership
+    return replace(membership, file_version=find_file_version(view, membership, FileVersion()))
 
 
 async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:

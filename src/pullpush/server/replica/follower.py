@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import logging
 import shutil
+import time
 from collections.abc import Awaitable, Callable, Set
 from typing import NoReturn, TypeVar
 
-from pullpush.concurrency import TRANSIENT_ERRORS, start_task
+from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
@@ -18,6 +18,8 @@ from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.currency import describe_wait, find_missing_proof
 from pullpush.server.replica.decisions import OperatorDecisions
+from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
+from pullpush.server.replica.proposal import MembershipProposal
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
@@ -43,8 +45,10 @@ class Follower:
         self.chain = Chain(self._store, self._peers)
         self.decisions = OperatorDecisions(self._store.directory)
         self._peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
+        self._introductions = Introductions(service, self.chain, self.decisions)
+        self._loaded_at = 0.0
         self._proven_sets: ReplicaSets | None = None
-        self._proposal = service.config, Membership.from_config(service.config)
+        self._proposal = MembershipProposal(self._store.directory, service.config)
         self.is_ready = False
         self._is_diverged = False
         self._is_resume_requested = False
@@ -54,8 +58,8 @@ class Follower:
     def get_status(self) -> ReplicaStatus:
         """Returns the status as of now."""
         chain = self.chain
-        if self._proposal[0] is not self._service.config:
-            self._proposal = self._service.config, Membership.from_config(self._service.config)
+        open_round = chain.head_round + 1 if self.is_ready else None
+        membership, file_version = self._proposal.resolve_membership(self._service.config, open_round)
         return ReplicaStatus(
             head=chain.head,
             is_ready=self.is_ready,
@@ -68,7 +72,9 @@ class Follower:
             held_generations=tuple(hold.generation for hold in self.decisions.holds),
             revoked=self.decisions.revoked,
             filter_id=chain.filter_files.newest,
-            proposed_membership=self._proposal[1],
+            proposed_membership=membership,
+            file_version=file_version,
+            unlisted_replicas=self._introductions.list_unlisted_replicas(),
             listed_servers=tuple(spec for spec in self._service.config.servers.values() if spec.role != "aggregator"),
         )
 
@@ -93,12 +99,19 @@ class Follower:
         return await asyncio.shield(start_task(change_under_lock()))
 
     async def run(self) -> None:
-        """Never returns. A replica that has diverged stops following."""
+        """Never returns."""
+        await race(self._follow_run(), self._introductions.run())
+
+    async def _follow_run(self) -> None:
+        """A replica that has diverged stops following."""
         while not self._is_diverged:
             try:
                 await self._synchronize_chain()
             except TRANSIENT_ERRORS as error:
                 self._report_problem(str(error))
+            if not self._proposal.is_stored:
+                with contextlib.suppress(OSError):  # The next pass tries again.
+                    await asyncio.to_thread(self._proposal.store_edit)
             await asyncio.sleep(SYNC_SECONDS if self.is_ready else SYNC_SECONDS / 10)
         await asyncio.Future()
 
@@ -107,6 +120,8 @@ class Follower:
         chain = self.chain
         if not chain.is_loaded:
             await self.change_chain(chain.load)
+            self._loaded_at = time.monotonic()
+        self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
         peers, (logged, logged_revoked) = await asyncio.gather(self._peers.read_view(), self._read_log())
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
         view.check_history(logged)
@@ -122,13 +137,27 @@ class Follower:
         if self.is_ready:
             return
         witness_head = logged if self._log.is_witness else None
-        if not self.get_status().is_resumed and (missing_proof := find_missing_proof(view, witness_head)):
-            raise UnavailableError(missing_proof)
+        if not self.get_status().is_resumed:
+            if missing_proof := find_missing_proof(view, witness_head):
+                raise UnavailableError(missing_proof)
+            if not view.ready and not self._has_heard_added_replicas(view):
+                return
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
         self.problem = None
         chain.changed.notify()
+
+    def _has_heard_added_replicas(self, view: ReplicaView) -> bool:
+        """Returns whether replicas that all of `view` have forgotten had time to speak, and are part of `view`."""
+        if names := sorted({spec.name for spec in self._introductions.list_unlisted_replicas()} - view.statuses.keys()):
+            raise UnavailableError(
+                f"waiting for {', '.join(names)}, which {self._service.config.path} lacks and which may hold later "
+                f"rounds; {view.describe_remedy()}"
+            )
+        is_new_local_run = view.newest_head is None and self._service.config.is_single_host
+        self.problem = "starting"
+        return is_new_local_run or time.monotonic() > self._loaded_at + INTRODUCTION_SECONDS
 
     async def _check_standing(self, view: ReplicaView, logged_revoked: Set[int]) -> None:
         """Adopts the operator's decisions, and stops being ready if they or the peers' cluster files require it."""
