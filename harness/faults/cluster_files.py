@@ -1,6 +1,5 @@
 """Faults of the cluster file: one process has a wrong copy, or the operator changes the membership."""
 
-import re
 import time
 
 from msgspec.structs import replace
@@ -10,8 +9,6 @@ from pullpush import Client, UnavailableError
 ROLES = ("coordinator", "aggregator", "replica", "reader")
 RELOAD_SECONDS = 2.5
 """A running process has reread its cluster file by then."""
-REMOVAL_SECONDS = 10.0
-"""How long the operator waits for a removal before asking whether the run waits for the removed replica."""
 
 
 def remove_servers(document, *names):
@@ -52,7 +49,7 @@ def give_wrong_file(defect, role, cluster, generator):
         path.write_bytes(content[: generator.randrange(len(content))])
         time.sleep(RELOAD_SECONDS)
     cluster.give_cluster_file(_create_wrong_document(defect, cluster, generator, name), name)
-    if defect == "truncated" or generator.random() < 0.5:  # A running process ignores a file with fewer workers.
+    if defect == "truncated" or generator.random() < 0.5:
         cluster.kill(name)
         cluster.start(name)
     time.sleep(RELOAD_SECONDS)
@@ -114,43 +111,10 @@ def wait_for_membership(cluster):
         cluster.wait_until(lambda: _has_membership(client, cluster.config), "the head has the file's membership")
 
 
-def _is_replica_awaited(cluster, client, name):
-    """Returns whether a replica's status, or the last log line of an etcd member without a quorum, has `name`."""
-    messages = [status.problem or "" for status in client.get_replica_statuses().values() if status]
-    if not cluster.has_etcd_quorum():
-        for path in cluster.config.resolve_path("logs").glob("etcd-*.log"):
-            messages += path.read_text(errors="replace").splitlines()[-1:]
-    return any(re.search(rf"\b{name}\b", message) for message in messages)
-
-
 def _complete_replica_change(cluster):
-    """Waits for the change, and then discards the removed replicas with their disks.
-
-    After restarts, the run waits for an answer from every committed replica, which no process can get from one that
-    the file no longer lists. The operator then lists it again until the run has resumed.
-    """
-    servers = cluster.config.document.servers
+    """Waits for the change, and then discards the removed replicas with their disks."""
     removed_names = [name for name in cluster.get_names("replica") if name not in cluster.config.servers]
-    deadline = time.monotonic() + REMOVAL_SECONDS
-    with Client(cluster.config.path, timeout_seconds=0) as client:
-
-        def find_outcome():
-            if _has_membership(client, cluster.config):
-                return "committed"
-            if time.monotonic() > deadline and any(
-                _is_replica_awaited(cluster, client, name) for name in removed_names
-            ):
-                return "blocked"
-            return None
-
-        outcome = cluster.wait_until(find_outcome, "the replicas change")
-    if outcome == "blocked":
-        print(f"the operator lists {removed_names} again", flush=True)
-        _save_servers(cluster, (*servers, *map(cluster.replica_specs.get, removed_names)))
-        cluster.start(*cluster.get_names("replica"))
-        wait_for_membership(cluster)
-        cluster.wait_until_healthy()
-        _save_servers(cluster, servers)
+    wait_for_membership(cluster)
     time.sleep(RELOAD_SECONDS)
     wait_for_membership(cluster)
     for name in removed_names:

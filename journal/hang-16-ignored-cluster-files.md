@@ -1,0 +1,12 @@
+# HANG-16: a reverted edit, or a tie among the files, kept a replacement waiting
+
+**Found by** the tester of recovery.
+
+**Cause.** A process ignored any file with fewer workers than its previous one, even if the run had never adopted those. And a replacement waited while
+one of the two other hosts had the old file, since nothing said which file was newer.
+
+**Fix.** A process follows every valid file; the leader alone keeps the committed workers. A server whose file has a higher `run.revision` than every file that
+disputes its address wins a tie. The replaced host loses the same tie.
+
+**Tests.** `test_running_process_follows_a_file_that_takes_an_added_worker_back` and
+`test_newer_file_breaks_a_tie_between_a_replacement_and_the_replaced_host` in tests/server/test_file_revisions.py.
