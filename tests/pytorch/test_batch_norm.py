@@ -52,7 +52,7 @@ def train_round(model, run_model=None, *, learning_rate=0.05):
     """Returns the state dict that a worker would contribute after six steps."""
     optimizer = torch.optim.SGD(model.parameters(), learning_rate)
     batch_norm = FleetBatchNorm(model, local_steps=10)
-    batch_norm.begin_round(1, learning_rate)
+    batch_norm.begin_round(2, learning_rate)
     run_model = model if run_model is None else run_model
     for step_count, batch in enumerate(create_batches(), start=1):
         optimizer.zero_grad()
@@ -71,7 +71,7 @@ def calibrate():
 
         def calibrate_model(model, batch):
             batch_norm = stack.enter_context(contextlib.closing(FleetBatchNorm(model, local_steps=10)))
-            batch_norm.begin_round(1, learning_rate=0.1)
+            batch_norm.begin_round(2, learning_rate=0.1)
             model(batch)
             assert not batch_norm.record_steps(1)
             return batch_norm
@@ -253,7 +253,7 @@ def test_model_that_was_cast_is_handled_in_the_next_round(calibrate, prepare):
     batch_norm = calibrate(model, batch)
     batch_norm.finish_round(1, outer_momentum=0)
     model.double()
-    batch_norm.begin_round(2, learning_rate=0.1)
+    batch_norm.begin_round(3, learning_rate=0.1)
     torch.testing.assert_close(model(batch.double()), model.eval()(batch.double()), rtol=0, atol=0.02)
 
 

@@ -7,7 +7,7 @@ logarithmic standard deviations, in which offsets and extrapolation are additive
 import math
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from pullpush.algorithm.kernels import Doubles
 
@@ -28,6 +28,13 @@ MIN_TRACKED_BATCH_COUNT = 20
 MAX_OUTPUT_SIZE = 2.0
 MIN_OUTPUT_DEVIATION = 0.15
 """Buffers fit a worker's data if a typical channel's root mean square and standard deviation are within these."""
+MAX_INPUT_SIZE_FACTOR = 1.6
+"""In round 1, the root mean square of the first layer's output must be within this factor of 1."""
+MAX_INPUT_DEVIATION_FACTOR = 1.25
+MAX_INPUT_MEAN = 0.4
+"""After a convolution, which hardly separates classes, its deviation and its mean must also be within these."""
+RATE_FACTOR_MARGIN = 1.25
+"""Lets a rising learning rate change the coefficients a few times in a round, and not at every step."""
 
 
 class FleetStatistics:
@@ -37,11 +44,14 @@ class FleetStatistics:
     On average that equals the layer in evaluation mode, whatever the worker's data. One round is:
 
     1. `begin_round`;
-    2. steps on `compute_coefficients`, with `record` at each `get_next_step_count` and after the last step;
+    2. steps on `compute_coefficients`, with `record` at each `get_next_step_count` and after the last step, and with
+       `set_learning_rates` if they change;
     3. `finish_round`.
     """
 
-    def __init__(self, channel_counts: list[int], epsilons: list[float], local_steps: int) -> None:
+    def __init__(
+        self, channel_counts: list[int], epsilons: list[float], local_steps: int, *, is_convolutional: bool = False
+    ) -> None:
         self.window = min(max(local_steps // 5, 1), 32)
         """The number of steps over which statistics are averaged."""
         self.averaging_rate = 2 / (self.window + 1)
@@ -49,7 +59,8 @@ class FleetStatistics:
         self._epsilons = np.repeat(epsilons, channel_counts)
         self._round_number = 0
         self._finished_round_number: int | None = None
-        self._peak_learning_rate = 0.0
+        self._peak_learning_rates: dict[int, float] = {}
+        self._is_convolutional = is_convolutional
         self._is_unfit = np.zeros(len(self._epsilons), np.bool_)
         self.reset()
 
@@ -61,14 +72,20 @@ class FleetStatistics:
         self._has_offsets = np.zeros(shape[1], np.bool_)
 
     def begin_round(
-        self, round_number: int, buffers: Doubles, learning_rate: float, tracked_batch_counts: list[int] | None = None
+        self,
+        round_number: int,
+        buffers: Doubles,
+        learning_rate: ArrayLike,
+        tracked_batch_counts: list[int] | None = None,
     ) -> None:
-        """Takes the committed buffers, the first step's learning rate, and each layer's batch count (0 if unknown)."""
-        if self._finished_round_number != round_number - 1:
+        """Takes the committed buffers, the first step's learning rates, and each layer's batch count (0 if unknown)."""
+        is_first_round = self._finished_round_number != round_number - 1
+        if is_first_round:
             self.reset()
         self._round_number = round_number
-        self._peak_learning_rate = max(self._peak_learning_rate, learning_rate)
-        self._rate_factor = math.sqrt(learning_rate / self._peak_learning_rate) if self._peak_learning_rate else 1.0
+        self._has_stepped = False
+        self._rate_factor = 0.0
+        self.set_learning_rates(learning_rate, margin=1)
         self._committed = self._encode(buffers)
         self._start, self._end = np.full((2, *buffers.shape), np.nan)
         # A layer that has never trained has no function to preserve, so its offsets start at zero.
@@ -79,6 +96,21 @@ class FleetStatistics:
             has_trained &= (counts == 0) | (counts >= MIN_TRACKED_BATCH_COUNT)
         self._is_initial = ~self._has_offsets & ~has_trained
         self._is_calibrating = ~self._has_offsets & has_trained
+        self.calibration_step_count = self.window if is_first_round and self._is_calibrating.any() else 0
+        """The number of steps' batches that the first `record` should have seen, all on the committed weights."""
+
+    def set_learning_rates(self, learning_rates: ArrayLike, margin: float = RATE_FACTOR_MARGIN) -> bool:
+        """Takes each parameter group's rate for the next step. Returns whether the coefficients have changed."""
+        fractions = []
+        for index, rate in enumerate(np.ravel(learning_rates).tolist()):
+            peak = self._peak_learning_rates[index] = max(self._peak_learning_rates.get(index, 0.0), rate)
+            if peak > 0:
+                fractions.append(max(rate, 0) / peak)
+        rate_factor = math.sqrt(max(fractions, default=1))
+        if rate_factor <= self._rate_factor:
+            return False
+        self._rate_factor = min(margin * rate_factor, 1)
+        return True
 
     def compute_coefficients(self) -> Doubles:
         """Returns the batch scales, the input scales and the shifts."""
@@ -89,9 +121,8 @@ class FleetStatistics:
 
     def get_next_step_count(self, step_count: int) -> int:
         """Returns when to call `record` next, given the round's steps so far."""
-        is_waiting = self._is_calibrating if step_count == 0 else self._is_calibrating & self._get_is_measured()
-        if step_count < self.window and is_waiting.any():
-            return step_count + 1
+        if step_count == 0 and self._is_calibrating.any():
+            return 1
         return (step_count // self.window + 1) * self.window
 
     def record(self, step_count: int, averages: Doubles, batch_counts: Doubles | int) -> None:
@@ -99,10 +130,13 @@ class FleetStatistics:
         total_weights = 1 - (1 - self.averaging_rate) ** batch_counts
         statistics = self._encode(averages / np.where(total_weights > 0, total_weights, np.nan))
         is_finite = np.isfinite(statistics).all(axis=0)
-        is_start = is_finite if step_count <= self.window else is_finite & ~self._get_is_measured()
+        is_first = is_finite & ~self._get_is_measured() if self._has_stepped else is_finite
+        self._has_stepped = step_count > 0
+        is_start = is_finite if step_count <= self.window else is_first
         np.copyto(self._end, statistics, where=is_finite)
         np.copyto(self._start, statistics, where=is_start)
-        np.copyto(self._anchors, self._measure_offsets(), where=is_start & self._is_calibrating)
+        # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
+        np.copyto(self._anchors, self._measure_offsets(), where=is_first & self._is_calibrating)
         np.copyto(self._offsets, self._anchors, where=self._is_calibrating)
 
     def discard_unfit_buffers(self, batch_counts: Doubles) -> bool:
@@ -117,8 +151,22 @@ class FleetStatistics:
         is_too_small = self._average_by_layer(self._offsets[1]) < math.log(MIN_OUTPUT_DEVIATION)
         has_overflowed = self._average_by_layer((batch_counts > 0) & ~self._get_is_measured()) > 0
         is_unfit = self._is_calibrating & (is_too_large | is_too_small | has_overflowed)
+        is_first_layer = self._layer_indices == 0
+        if is_unfit[0] or (self._is_calibrating[0] and self._has_other_input_range(is_first_layer)):
+            is_unfit = is_first_layer  # The later layers may fit once the first one does.
         self._is_unfit |= is_unfit
         return bool(is_unfit.any())
+
+    def _has_other_input_range(self, is_first_layer: NDArray[np.bool_]) -> bool:
+        """Returns whether round 0's buffers are for other inputs. Unless most workers agree, the median keeps them."""
+        if self._round_number != 1 or not self._has_stepped:
+            return False
+        means, log_deviations = self._offsets[:, is_first_layer]
+        log_size = np.log(np.mean(means**2 + np.exp(2 * log_deviations))) / 2
+        is_scaled = abs(np.mean(log_deviations)) > math.log(MAX_INPUT_DEVIATION_FACTOR)
+        is_shifted = np.mean(means**2) > MAX_INPUT_MEAN**2
+        has_other_size = abs(log_size) > math.log(MAX_INPUT_SIZE_FACTOR)
+        return bool(has_other_size or (self._is_convolutional and (is_scaled or is_shifted)))
 
     def estimate_buffers(self) -> Doubles:
         """Returns the buffers that fit the local model; NaN for a layer that has not trained in this round."""

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
 from pullpush.algorithm.fleet_statistics import FleetStatistics
@@ -23,15 +24,24 @@ class FleetBatchNorm:
         self._model = model
         self._layers: list[Any] = list(filter(is_batch_norm, model.modules()))
         self._channel_counts = [len(layer.running_mean) for layer in self._layers]
-        self.statistics = FleetStatistics(self._channel_counts, [layer.eps for layer in self._layers], local_steps)
+        epsilons = [layer.eps for layer in self._layers]
+        is_convolutional = next((weight.dim() > 2 for weight in model.parameters() if weight.dim() > 1), False)
+        self.statistics = FleetStatistics(
+            self._channel_counts, epsilons, local_steps, is_convolutional=is_convolutional
+        )
         self._normalizers: list[Normalizer] = []
         self._redirected_means: list[Tensor] = []
         self._redirection = ExitStack()
         self._recorded_step_count = 0
         self._next_step_count = 0
+        self._calibration_step_count = 0
 
-    def begin_round(self, round_number: int, learning_rate: float) -> None:
+    def begin_round(self, round_number: int, learning_rate: ArrayLike) -> None:
         """Starts from the model's buffers, which must be the committed ones."""
+        if not self._normalizers:  # The script may have replaced the layers, as `convert_sync_batchnorm` does.
+            layers: list[Any] = list(filter(is_batch_norm, self._model.modules()))
+            if [len(layer.running_mean) for layer in layers] == self._channel_counts:
+                self._layers = layers
         # Moving or casting a model replaces its buffers.
         means = [mean for mean, _ in self._get_buffers()]
         if list(map(id, means)) != list(map(id, self._redirected_means)):
@@ -40,7 +50,32 @@ class FleetBatchNorm:
             torch._foreach_zero_([normalizer.mean, normalizer.variance, normalizer.batch_count])
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
         self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
+        self._calibration_step_count = self.statistics.calibration_step_count
         self._prepare_steps(0)
+
+    @property
+    def is_calibrating(self) -> bool:
+        """Whether the offsets are being measured on the committed weights, so that the next step may be undone."""
+        return self._calibration_step_count > 0 and self._recorded_step_count == 0
+
+    def count_calibration_step(self) -> bool:
+        """Call after a step, before `record_steps`. Returns whether to undo it instead, and measure another batch."""
+        self._calibration_step_count -= 1
+        return self.is_calibrating and bool(self.list_called_layers())
+
+    def discard_overflowed_buffers(self) -> bool:
+        """Like `record_steps`, for a batch without a step: a gradient scaler skips every step that overflows."""
+        return self.is_calibrating and self.statistics.discard_unfit_buffers(self._record(0))
+
+    def list_called_layers(self) -> list[nn.Module]:
+        """Returns the layers that have normalized a batch with the fleet's statistics in this round."""
+        batch_counts = _gather([[normalizer.batch_count[:1]] for normalizer in self._normalizers])[0]
+        return [layer for layer, count in zip(self._layers, batch_counts, strict=True) if count > 0]
+
+    def set_learning_rates(self, learning_rates: ArrayLike) -> None:
+        """Call between batches, with each parameter group's rate for the next step."""
+        if self.statistics.set_learning_rates(learning_rates):
+            self._load_coefficients()
 
     def record_steps(self, step_count: int) -> bool:
         """Call between batches. Returns whether the steps so far must be undone, and the round begun again.
@@ -92,6 +127,9 @@ class FleetBatchNorm:
     def _prepare_steps(self, step_count: int) -> None:
         self._recorded_step_count = step_count
         self._next_step_count = self.statistics.get_next_step_count(step_count)
+        self._load_coefficients()
+
+    def _load_coefficients(self) -> None:
         parts = torch.from_numpy(self.statistics.compute_coefficients()).split(self._channel_counts, dim=1)
         for normalizer, part in zip(self._normalizers, parts, strict=True):
             torch._foreach_copy_(normalizer.coefficients, part.unbind())

@@ -10,10 +10,16 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.instances import find_instances
 
 Handler = Callable[[Tensor, Tensor | None, Tensor | None], Tensor]
 """Takes the input, the gain and the bias."""
 
+REDIRECTION_ADVICE = (
+    "so it cannot use the fleet's statistics; use the original module, torch.jit.script or torch.compile, or set "
+    'algorithm.batch_norm = "local"'
+)
+_ALIAS_ATTRIBUTE = "_running_mean_alias"
 _FUNCTION_ARGUMENTS = "input", "running_mean", "running_var", "weight", "bias", "training"
 # Positions among the arguments of aten::batch_norm
 _MEAN_ARGUMENT = 3
@@ -32,12 +38,17 @@ def check_redirectable(model: nn.Module) -> None:
         if isinstance(module, torch.fx.GraphModule):
             calls = [node.args for node in module.graph.nodes if node.target is torch.ops.aten.batch_norm.default]
             modes = [call[_MODE_ARGUMENT] is True for call in calls if call[_MEAN_ARGUMENT] is not None]
+            modes += [_is_training_call(node) for node in module.graph.nodes if node.target is nn.functional.batch_norm]
         if any(modes):
             raise ConfigError(
-                f"module {name or type(model).__name__!r} was traced or exported with BatchNorm in training mode, so "
-                "it cannot use the fleet's statistics; use the original module, torch.jit.script or torch.compile, or "
-                'set algorithm.batch_norm = "local"'
+                f"module {name or type(model).__name__!r} was traced or exported with BatchNorm in training mode, "
+                f"{REDIRECTION_ADVICE}"
             )
+
+
+def _is_training_call(node: torch.fx.Node) -> bool:
+    call = dict(zip(_FUNCTION_ARGUMENTS, node.args, strict=False)) | node.kwargs
+    return call.get("training") is True and call["running_mean"] is not None
 
 
 def is_batch_norm(module: nn.Module) -> bool:
@@ -52,20 +63,32 @@ def is_batch_norm(module: nn.Module) -> bool:
 def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> Iterator[None]:
     """Has each layer call its handler in training mode. Copies and pickles of the model are not affected."""
     with ExitStack() as stack:
+        mean_ids = set()
         for layer, handler in handlers.items():
-            if isinstance(layer, torch.jit.ScriptModule):
-                _script_handlers[layer.running_mean] = handler
-                stack.callback(_script_handlers.pop, layer.running_mean, None)
-            else:
-                stack.callback(setattr, layer, "__class__", type(layer))
-                layer.__class__ = _create_redirected_class(layer, handler)
-        for module in model.modules():
-            if isinstance(module, torch.jit.ScriptModule) and any(child in handlers for child in module.modules()):
+            mean = dict(layer.named_buffers(recurse=False))["running_mean"]
+            mean_ids.add(id(mean))
+            _script_handlers[mean] = handler
+            stack.callback(_script_handlers.pop, mean, None)
+            if not isinstance(layer, torch.jit.ScriptModule):
+                alias = vars(layer)[_ALIAS_ATTRIBUTE] = mean.as_subclass(_RunningMean)
+                alias.handler = handler
+                stack.callback(vars(layer).pop, _ALIAS_ATTRIBUTE)
+                original: type = type(layer)
+                stack.callback(setattr, layer, "__class__", original)
+                layer.__class__ = _create_redirected_class(original)
+        # The loop may call `torch.jit.script(model)`, which shares the model's buffers but is not a part of it.
+        for module in {*model.modules(), *_find_script_modules()}:
+            if isinstance(module, torch.jit.ScriptModule) and not mean_ids.isdisjoint(map(id, module.buffers())):
                 for name in module._c._method_names():
                     if not name.startswith("__"):
                         stack.callback(vars(module).pop, name)
                         vars(module)[name] = partial(_call_script_method, module, name, {})
         yield
+
+
+def _find_script_modules() -> list[nn.Module]:
+    modules = find_instances(torch.jit.ScriptModule)
+    return [module for module in modules if vars(module).get("_initializing") is False]
 
 
 class _RunningMean(Tensor):
@@ -84,17 +107,19 @@ class _RunningMean(Tensor):
             return function(*arguments, **keywords)
 
 
-def _create_redirected_class(layer: nn.Module, handler: Handler) -> type[nn.Module]:
-    """A new class reaches a model that is compiled already, which a hook does not, and keeps a subclass's `forward`."""
-    original = type(layer)
-    running_mean = layer.get_buffer("running_mean").as_subclass(_RunningMean)
-    running_mean.handler = handler
+@cache
+def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
+    """A new class reaches a model that is compiled already, which a hook does not, and keeps a subclass's `forward`.
+
+    All layers of a class share it, so that blocks which are compiled separately still share one graph.
+    """
 
     def get_running_mean(self: nn.Module) -> Tensor | None:
-        return running_mean if self.training else self._buffers["running_mean"]
+        return getattr(self, _ALIAS_ATTRIBUTE) if self.training else self._buffers["running_mean"]
 
     def reduce(self: nn.Module, protocol: int) -> tuple[Any, ...]:
-        return object.__new__, (original,), self.__getstate__()
+        state = {name: value for name, value in self.__getstate__().items() if name != _ALIAS_ATTRIBUTE}
+        return object.__new__, (original,), state
 
     members = {
         "running_mean": property(get_running_mean),
@@ -109,7 +134,7 @@ def _list_scripted_modes(module: nn.Module) -> list[bool | None]:
     """Returns the training mode of each BatchNorm call with statistics in a TorchScript module; None if it varies."""
     if not isinstance(module, torch.jit.ScriptModule) or not module._c._has_method("forward"):
         return []
-    graph: Any = module.inlined_graph  # Its nodes are valid only while it is referenced.
+    graph: Any = module._c._get_method("forward").inlined_graph  # Its nodes are valid only while it is referenced.
     calls = [list(node.inputs()) for node in graph.findAllNodes("aten::batch_norm")]
     return [call[_MODE_ARGUMENT].toIValue() for call in calls if call[_MEAN_ARGUMENT].type().kind() != "NoneType"]
 

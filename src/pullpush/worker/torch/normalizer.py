@@ -38,7 +38,7 @@ class Normalizer:
         gain, bias, mean, variance, batch_count, batch_scale, input_scale, shift = (
             tensor.to(inputs.device) for tensor in tensors
         )
-        batch_count.add_(1)
+        batch_count.add_(min(inputs.numel(), 1))  # An empty batch leaves the averages unchanged.
         outputs = nn.functional.batch_norm(
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )

@@ -4,10 +4,11 @@ import copy
 import math
 import warnings
 from collections.abc import Callable
+from types import SimpleNamespace
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler
+from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
@@ -15,6 +16,7 @@ from pullpush.worker.torch.schedule_fit import MIN_RATE
 from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_IRREGULAR_STEP_COUNT = 8
+_RATE_NAME = "learning rate"
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
 
@@ -48,7 +50,7 @@ class Schedule:
         self._call_count = 0
         self._irregular_step_count = 0
         self._round_state: Any = None
-        self._rates: list[float] = []
+        self._options: list[dict[str, float]] = []
         self._scheduler_class: Any = type(scheduler)
         if scheduler:
             # An instance attribute would end up in the scheduler's state dict, so `step` is replaced in a subclass.
@@ -68,6 +70,7 @@ class Schedule:
             return
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = _get_position(self._scheduler)
+            _restore_rates(self._scheduler)
         self._schedule_round = schedule_round
         position = schedule_round * self._get_round_length()
         if position < self._position and self._round_state:
@@ -80,15 +83,17 @@ class Schedule:
         self._record_rates()
 
     def check_rates(self) -> None:
-        """Call after each batch. Raises ConfigError if a rate is no longer the one that this schedule set."""
-        # The loop may add a group, whose rate is recorded at the next step.
-        for index, (expected, actual) in enumerate(zip(self._rates, self._get_rates(), strict=False)):
-            if actual != expected:
-                raise ConfigError(
-                    f"the loop or a second scheduler changed the learning rate of group {index} from {expected:g} to "
-                    f"{actual:g}, so a worker that restarts or stops early would differ from the others; pass the "
-                    'schedule to Worker instead, as in scheduler=lambda step: factor, scheduler_unit="step"'
-                )
+        """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""
+        # The loop may add a group, whose options are recorded at the next step.
+        for index, (options, group) in enumerate(zip(self._options, self._optimizer.param_groups, strict=False)):
+            for name, actual in _read_options(group).items():
+                if actual != (expected := options.get(name, actual)):
+                    raise ConfigError(
+                        f"the script or a second scheduler changed the {name} of group {index} from {expected:g} to "
+                        f"{actual:g}, so a worker that restarts or stops early would differ from the others; pass the "
+                        'schedule to Worker instead, as in scheduler=lambda step: factor, scheduler_unit="step", or '
+                        "as an LRScheduler that sets the option"
+                    )
 
     def infer_unit(self, batch_step_count: int = 1) -> bool:
         """Call after each batch that had optimizer steps. Returns True when the unit changes to steps."""
@@ -126,22 +131,27 @@ class Schedule:
         group_options = []
         for group in self._optimizer.param_groups:
             group_options.append({key: value for key, value in group.items() if key != "params"})
-        self._round_state = copy.deepcopy((scheduler.state_dict(), group_options))
+        # A state dict can hold other schedulers, or their states. Restoring must keep them, and their optimizer.
+        parts = _list_parts(scheduler)
+        self._round_state = self._copy_state(([part.state_dict() for part in parts], group_options), parts)
         self._round_position = self._position
 
     def _restore_round_state(self, scheduler: LRScheduler) -> None:
-        scheduler_state, group_options = self._round_state
-        scheduler.load_state_dict(scheduler_state)
-        for group, options in zip(self._optimizer.param_groups, group_options, strict=True):
+        parts = _list_parts(scheduler)
+        states, group_options = self._copy_state(self._round_state, parts)
+        for part, state in zip(parts, states, strict=True):
+            part.load_state_dict(state)
+        for group, options in zip(self._optimizer.param_groups, group_options, strict=False):
             group.update(options)
         self._position = self._round_position
 
-    def _get_rates(self) -> list[float]:
-        return [get_learning_rate(group) for group in self._optimizer.param_groups]
+    def _copy_state(self, state: Any, parts: list[LRScheduler]) -> Any:
+        return copy.deepcopy(state, {id(shared): shared for shared in (self._optimizer, *parts)})
 
     def _record_rates(self) -> None:
-        self._rates = self._get_rates()
-        for index, rate in enumerate(self._rates):
+        self._options = [_read_options(group) for group in self._optimizer.param_groups]
+        for index, options in enumerate(self._options):
+            rate = options[_RATE_NAME]
             if not MIN_RATE <= rate < math.inf:
                 raise ConfigError(
                     f"the learning rate of group {index} is {rate:g} after {self._position:,} {self._unit or 'round'}s "
@@ -177,6 +187,68 @@ class Schedule:
 def _create_scheduler(optimizer: torch.optim.Optimizer, function: Callable[[int], float] | None) -> LRScheduler | None:
     # LambdaLR's state dict would include the attributes of any callable but a plain function.
     return LambdaLR(optimizer, lambda position: function(position)) if function else None
+
+
+def _read_options(group: dict[str, Any]) -> dict[str, float]:
+    """Returns the options that scripts schedule. Some optimizers keep their own state under other keys."""
+    values = {name: group.get(name) for name in ("momentum", "weight_decay")}
+    values |= {f"betas[{index}]": beta for index, beta in enumerate(group.get("betas") or ())}
+    numbers = {name: float(value) for name, value in values.items() if isinstance(value, int | float)}
+    return {_RATE_NAME: get_learning_rate(group)} | numbers
+
+
+def _list_parts(scheduler: LRScheduler) -> list[LRScheduler]:
+    """Returns the scheduler and all that it holds in attributes, also within a list, a tuple or a dict."""
+    parts = [scheduler]
+    for part in parts:
+        for value in vars(part).values():
+            members = list(value.values()) if isinstance(value, dict) else value
+            for member in members if isinstance(members, list | tuple) else [members]:
+                if isinstance(member, LRScheduler) and member not in parts:
+                    parts.append(member)
+    return parts
+
+
+def _restore_rates(scheduler: LRScheduler) -> None:
+    """Gives the optimizer the rates of the scheduler's position, since most schedulers derive a rate from the last.
+
+    They differ if the script has loaded a checkpoint of only one of the two.
+    """
+    groups = scheduler.optimizer.param_groups
+    rates = _compute_first_rates(scheduler) if _get_position(scheduler) == 0 else None
+    if rates is None:
+        # The `step` of a subclass need not maintain `_last_lr`.
+        is_current = _get_position(scheduler) == 0 or not _has_custom_step(scheduler)
+        rates = getattr(scheduler, "_last_lr", []) if is_current else []
+    for group, rate in zip(groups, rates, strict=False):
+        if isinstance(group["lr"], torch.Tensor):
+            group["lr"].fill_(rate)
+        else:
+            group["lr"] = rate
+
+
+def _has_custom_step(scheduler: LRScheduler) -> bool:
+    owners = [base for base in type(scheduler).__mro__[1:] if "step" in vars(base)]  # The first is Schedule's.
+    return owners[0].__module__ != LRScheduler.__module__
+
+
+def _compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) -> list[Any] | None:
+    """Repeats a scheduler's construction from `initial_lr`. The real one started from a checkpoint's rates, if any."""
+    groups = scheduler.optimizer.param_groups
+    rates = rates or [group.get("initial_lr", group["lr"]) for group in groups]
+    if isinstance(scheduler, SequentialLR | ChainedScheduler):
+        parts = scheduler._schedulers[:1] if isinstance(scheduler, SequentialLR) else scheduler._schedulers
+        for part in parts:
+            if (rates := _compute_first_rates(part, rates)) is None:
+                break
+        return rates
+    if len(_list_parts(scheduler)) > 1 or type(scheduler).get_lr is LRScheduler.get_lr:
+        return None
+    duplicate: Any = copy.copy(scheduler)
+    initial_groups = [group | {"lr": rate} for group, rate in zip(groups, rates, strict=True)]
+    duplicate.optimizer = SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": initial_groups})
+    duplicate._is_initial = duplicate._get_lr_called_within_step = True
+    return list(duplicate.get_lr())
 
 
 def _get_position(scheduler: LRScheduler | None) -> int:

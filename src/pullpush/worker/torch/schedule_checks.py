@@ -8,7 +8,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.instances import find_instances
-from pullpush.worker.torch.schedule_fit import find_mismatch, is_sized_for
+from pullpush.worker.torch.schedule_fit import find_late_decay, find_mismatch, is_sized_for
 from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 Scheduler = LRScheduler | Callable[[int], float]
@@ -80,3 +80,7 @@ def check_fit(scheduler: LRScheduler, unit: SchedulerUnit, rounds: int, local_st
     run_length = rounds * local_steps if unit == "step" else rounds
     if mismatch := find_mismatch(scheduler, run_length):
         raise ConfigError(f"{mismatch}, but the run has {run_length:,} {unit}s; {_SIZE_ADVICE}")
+    if unit == "round" and (late_decay := find_late_decay(scheduler, rounds, local_steps)):
+        raise ConfigError(
+            f'{late_decay}, but the run has {rounds:,} rounds; pass scheduler_unit="step", or {_SIZE_ADVICE}'
+        )

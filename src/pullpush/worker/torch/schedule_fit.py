@@ -16,6 +16,8 @@ _MAX_ZERO_RATE_FRACTION = 0.1
 _EARLY_FRACTION = 0.1
 _MIN_EARLY_FACTOR = 0.011
 """A stepwise or exponential decay must still be above this factor after _EARLY_FRACTION of the run."""
+_MAX_FLOOR_FRACTION = 0.5
+"""A decay that ends within _EARLY_FRACTION of the run must stay above this part of its peak."""
 _SAMPLE_COUNT = 201
 
 
@@ -37,7 +39,11 @@ def get_length(scheduler: LRScheduler) -> int | None:
 def is_sized_for(scheduler: LRScheduler, run_length: int) -> bool:
     """Returns whether the scheduler fits a run of `run_length` positions and has an end that is near the run's."""
     if isinstance(scheduler, schedulers.LambdaLR):
-        has_end = _is_decay_to_zero(scheduler, run_length)
+        has_end = _has_decay_end(scheduler, run_length)
+    elif isinstance(scheduler, schedulers.SequentialLR | schedulers.ChainedScheduler) and not get_length(scheduler):
+        start = max(getattr(scheduler, "_milestones", []), default=0)
+        parts = scheduler._schedulers[-1:] if start else scheduler._schedulers
+        has_end = start < run_length and any(is_sized_for(part, run_length - start) for part in parts)
     else:
         min_length = (1 - _MAX_ZERO_RATE_FRACTION) * run_length - 1
         length = get_length(scheduler)
@@ -75,8 +81,9 @@ def find_mismatch(scheduler: LRScheduler, run_length: int, phase: range | None =
 def _find_length_mismatch(scheduler: LRScheduler, length: int, run_length: int, phase: range) -> str | None:
     end = phase.start + length
     if isinstance(scheduler, schedulers.LinearLR | schedulers.PolynomialLR):
-        ends_at_zero = getattr(scheduler, "end_factor", 0) == 0
-        is_too_short = ends_at_zero and _exceeds_zero_rate_limit(phase.stop - end, run_length)
+        floor = getattr(scheduler, "end_factor", 0) / getattr(scheduler, "start_factor", 1)
+        is_too_short = floor == 0 and _exceeds_zero_rate_limit(phase.stop - end, run_length)
+        is_too_short |= phase.stop == run_length and _is_early_floor(end, floor, run_length)
     else:
         # Past its length, a cosine rises again and a one-cycle schedule raises ValueError.
         is_too_short = end < phase.stop - 1
@@ -134,19 +141,75 @@ def _find_function_mismatch(scheduler: schedulers.LambdaLR, run_length: int, pha
         return f"LambdaLR's factor is 0 from about {end:,} on"
     if len(factors) > 2 and (np.diff(factors) > 0).all():
         return f"LambdaLR's warm-up has not ended at {run_length - 1:,}"
+    return _find_early_end(scheduler, run_length, phase)
+
+
+def _find_early_end(scheduler: schedulers.LambdaLR, run_length: int, phase: range) -> str | None:
+    """Detects a decay that ends early at a floor, or a cosine that rises again after its end."""
+    # Evenly spaced samples would miss a decay that is sized in rounds and counts steps.
+    positions = np.unique(np.geomspace(1, len(phase), 5 * _SAMPLE_COUNT).round().astype(int)) - 1
+    factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+    slopes = np.diff(factors)
+    if not (slopes < 0).any():
+        return None
+    peak_index = int((slopes < 0).argmax())
+    rises = np.flatnonzero(slopes[peak_index:] > 0)
+    if len(rises) == 0:
+        end = phase.start + int(positions[np.flatnonzero(slopes)[-1] + 1])
+        if _is_early_floor(end, factors[-1] / factors[peak_index], run_length):
+            return f"LambdaLR's factor stays at {factors[-1]:.3g} from about {end:,} on"
+        return None
+    end = int(positions[peak_index + rises[0]])
+    distance = max(1, (end - int(positions[peak_index])) // 10)
+    if end + 2 * distance >= len(phase) or not _exceeds_zero_rate_limit(len(phase) - end, run_length):
+        return None
+    before, after, later = (
+        _get_factor(scheduler, end + multiple * distance) - _get_factor(scheduler, end) for multiple in (-1, 1, 2)
+    )
+    # A cosine is symmetric and quadratic around its minimum, unlike a restart or a triangular cycle.
+    if before / 2 < after < 2 * before and later > 2.5 * after:
+        return f"LambdaLR's cosine ends at about {phase.start + end:,} and then rises again"
     return None
 
 
-def _is_decay_to_zero(scheduler: schedulers.LambdaLR, run_length: int) -> bool:
-    """Returns whether the factor only falls after its peak, and reaches zero at the run's end but not its middle."""
+def _is_early_floor(end: int, floor_fraction: float, run_length: int) -> bool:
+    return end < _EARLY_FRACTION * run_length and floor_fraction < _MAX_FLOOR_FRACTION
+
+
+def _has_decay_end(scheduler: schedulers.LambdaLR, run_length: int) -> bool:
+    """Returns whether the factor only falls after its peak, and reaches zero or a floor near the run's end."""
     with contextlib.suppress(Exception):  # A function that is sized in another unit need not be defined here.
         # Evenly spaced samples of a periodic function can look like a single decay.
         positions = np.geomspace(1, run_length, _SAMPLE_COUNT).round()
         factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
-        is_falling = (np.diff(factors[factors.argmax() :]) <= 0).all()
-        ends_at_zero = abs(factors[-1]) < 1e-9
-        return bool(is_falling and ends_at_zero and _get_factor(scheduler, run_length // 2) > 0.1)
+        if not (np.diff(factors[factors.argmax() :]) <= 0).all():
+            return False
+        last, drop = factors[-1], factors.max() - factors[-1]
+        if _get_factor(scheduler, run_length // 2) - last <= 0.1 * drop:
+            return False
+        if abs(last) < 1e-9:
+            return True
+        # Unlike an inverse square root, a decay with an end does not fall much further.
+        return bool(_get_factor(scheduler, int(_MAX_LENGTH_FACTOR * run_length)) > last - 0.01 * drop)
     return False
+
+
+def find_late_decay(scheduler: LRScheduler, rounds: int, local_steps: int) -> str | None:
+    """Describes a LambdaLR that decays within the run's steps but hardly within its rounds, or returns None."""
+    for part in getattr(scheduler, "_schedulers", [])[-1:]:
+        return find_late_decay(part, rounds, local_steps)
+    if not isinstance(scheduler, schedulers.LambdaLR):
+        return None
+    with contextlib.suppress(Exception):  # A function that is sized in rounds need not be defined here.
+        positions = np.linspace(0, _MAX_LENGTH_FACTOR * rounds + 1, _SAMPLE_COUNT)
+        early = np.array([_get_factor(scheduler, int(position)) for position in positions])
+        early_drop = (np.maximum.accumulate(early) - early).max()
+        positions = np.linspace(0, rounds * local_steps - 1, _SAMPLE_COUNT)
+        factors = np.array([_get_factor(scheduler, int(position)) for position in positions])
+        drop = (np.maximum.accumulate(factors) - factors).max()
+        if factors.min() >= MIN_RATE and drop > 0.25 * factors.max() and early_drop < 0.2 * drop:
+            return f"LambdaLR's factor falls mostly after {int(_MAX_LENGTH_FACTOR * rounds):,}, as if sized in steps"
+    return None
 
 
 def _get_factor(scheduler: schedulers.LambdaLR, position: int) -> float:

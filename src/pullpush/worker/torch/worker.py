@@ -4,7 +4,7 @@ import copy
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from os import PathLike
-from typing import Self
+from typing import Any, Self
 
 import torch
 from torch import nn
@@ -14,6 +14,7 @@ from pullpush.worker.environment import load_worker_config
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_calls import check_redirectable, is_batch_norm
 from pullpush.worker.torch.batches import Batch, repeat_batches
+from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.drift_correction import DriftCorrection
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
@@ -30,11 +31,14 @@ from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import (
     convert_to_arrays,
     describe_tensors,
+    get_learning_rate,
     get_tensors,
     load_start,
     store_local_model,
 )
 from pullpush.worker.torch.weight_copies import WriteBackDetector, check_optimizer
+
+_OptimizerState = dict[torch.Tensor, Any]
 
 
 class Worker:
@@ -91,7 +95,9 @@ class Worker:
         self._model = model
         self._optimizer = optimizer
         self._on_round_end = on_round_end
-        self._initial_state = {parameter: copy.deepcopy(state) for parameter, state in optimizer.state.items()}
+        self._initial_state = _copy_state(optimizer.state)
+        self._round_start_state: _OptimizerState | None = None
+        self._bypass_detector: BypassDetector | None = None
         self._initial_samples: dict[str, torch.Tensor] | None = sample_parameters(model)
         run = self.config.run
         self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
@@ -151,12 +157,19 @@ class Worker:
         self._is_stepping = False
         # A scaler calls a fused optimizer even for a skipped step, and signals the skip through `found_inf`.
         if is_stepping and self.round and not getattr(optimizer, "found_inf", None):
+            if self._bypass_detector:
+                self._check_bypass(self._bypass_detector)
             self._correction.apply_step()
             average_second_moments(optimizer, self._averaged_parameters, self.step_count)
             self.step_count += 1
             self._batch_step_count += 1
             if self._write_back_detector.is_recording:
                 self._write_back_detector.record_weights(is_step=True)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _check_bypass(self, detector: BypassDetector) -> None:
+        detector.check_buffers(self._batch_norm.list_called_layers() if self._batch_norm else [])
+        self._bypass_detector = None
 
     def _prepare_batch(self) -> bool:
         """Ends the round if it is over, and sets the learning rate. Returns False when the run has ended."""
@@ -170,11 +183,19 @@ class Worker:
             self._stall_detector.reset()
             has_unit_changed = self._schedule.infer_unit(batch_step_count)
             has_wrong_rate = has_unit_changed and self.round.schedule_round > 0
-            has_unfit_buffers = self._batch_norm is not None and self._batch_norm.record_steps(self.step_count)
-            if has_wrong_rate or has_unfit_buffers:
-                self._reset_optimizer()  # Either shows only after a worker's first step, which is undone.
-                self._load_round(self.round)
+            if not has_wrong_rate and self._needs_calibration_step():
+                self._undo_steps()
                 return True
+            has_unfit_buffers = self._batch_norm is not None and self._batch_norm.record_steps(self.step_count)
+            if has_wrong_rate or has_unfit_buffers:  # Either shows only after a worker's first step.
+                self._undo_steps()
+                self._prepare_round(self.round)
+                return True
+            self._round_start_state = None
+        elif self._batch_norm and self._batch_norm.discard_overflowed_buffers():
+            self._undo_steps()
+            self._prepare_round(self.round)
+            return True
         elif not self._stall_detector.count_batch():
             return True
         if self.array_worker.is_round_over(self.step_count):
@@ -182,27 +203,50 @@ class Worker:
             self._begin_round()
         else:
             self._schedule.begin_step(self.step_count)
+            if self._batch_norm:
+                self._batch_norm.set_learning_rates(self._get_learning_rates())
         return self.round is not None
 
+    def _needs_calibration_step(self) -> bool:
+        if not self._batch_norm or not self._batch_norm.count_calibration_step():
+            return False
+        # A slow worker that went on would miss the next round too, and would then have to calibrate again.
+        return not self.array_worker.is_round_over(min(self.config.min_local_steps, self.config.run.local_steps - 1))
+
+    def _get_learning_rates(self) -> list[float]:
+        return [get_learning_rate(group) for group in self._optimizer.param_groups]
+
     def _begin_round(self) -> None:
+        is_first_round = self.round is None
         self.round = self.array_worker.begin_round()
+        self._round_start_state = None
         if self.round:
-            self._load_round(self.round)
+            self._load_start()
+            self._prepare_round(self.round)
+            if is_first_round or (self._batch_norm and self._batch_norm.is_calibrating):
+                self._round_start_state = _copy_state(self._optimizer.state)
         else:
             load_start(self._model, self.array_worker)
             if self._batch_norm:
                 self._batch_norm.close()
 
-    def _load_round(self, current: Round) -> None:
+    def _load_start(self) -> None:
         load_start(self._model, self.array_worker)
         self._write_back_detector.record_weights()
         self._correction = DriftCorrection(self._model, self._optimizer, self.array_worker)
+        self.step_count = 0
+
+    def _prepare_round(self, current: Round) -> None:
         self._averaged_parameters = select_averaged_parameters(self._model, self.array_worker.algorithm.second_moment)
         self._schedule.begin_round(current.schedule_round)
-        self.step_count = 0
         if self._batch_norm:
-            learning_rate = sum(float(group.get("lr") or 0) for group in self._optimizer.param_groups)
-            self._batch_norm.begin_round(current.number, learning_rate)
+            self._batch_norm.begin_round(current.number, self._get_learning_rates())
+        if self.config.algorithm.batch_norm == "fleet":
+            self._bypass_detector = BypassDetector(self._model)
+
+    def _undo_steps(self) -> None:
+        self._reset_optimizer(self._round_start_state)
+        self._load_start()
 
     def _finish_round(self, current: Round) -> None:
         check_ownership(self._model, self._optimizer)
@@ -211,13 +255,18 @@ class Worker:
         store_local_model(self._model, self.array_worker)
         if self._on_round_end:
             self._on_round_end(self.array_worker)
+            self._schedule.check_rates()
         outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
         if outcome.reason == "non-finite":
             self._reset_optimizer()
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
 
-    def _reset_optimizer(self) -> None:
+    def _reset_optimizer(self, state: _OptimizerState | None = None) -> None:
         self._optimizer.zero_grad()
         self._optimizer.state.clear()
-        self._optimizer.state.update({key: copy.deepcopy(state) for key, state in self._initial_state.items()})
+        self._optimizer.state.update(_copy_state(self._initial_state if state is None else state))
+
+
+def _copy_state(state: _OptimizerState) -> _OptimizerState:
+    return {parameter: copy.deepcopy(values) for parameter, values in state.items()}

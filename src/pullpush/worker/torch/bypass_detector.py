@@ -1,0 +1,36 @@
+"""Refuses BatchNorm layers that train on their own statistics, because their calls do not reach the worker."""
+
+from collections.abc import Collection
+
+import torch
+from torch import nn
+
+from pullpush.errors import ConfigError
+from pullpush.worker.torch.batch_norm_calls import REDIRECTION_ADVICE, is_batch_norm
+
+
+class BypassDetector:
+    """Copies the running means before a forward pass. Only a call that is not redirected changes one."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._entries = []
+        for name, module in model.named_modules():
+            mean = dict(module.named_buffers(recurse=False)).get("running_mean")
+            # Tracing replaces a layer by a module that only holds its tensors, or by one that runs a graph.
+            if mean is not None and (type(module) is nn.Module or _has_fx_graph(module) or is_batch_norm(module)):
+                self._entries.append((name, module, mean, mean.clone()))
+
+    def check_buffers(self, called_layers: Collection[nn.Module]) -> None:
+        """Call at the next optimizer step, before the loop can write buffers itself, as for a moving average."""
+        for name, module, mean, expected in self._entries:
+            is_candidate = module not in called_layers and (module.training or not called_layers)
+            if is_candidate and not torch.equal(mean, expected):
+                raise ConfigError(
+                    f"the forward pass changed running_mean of module {name or type(module).__name__!r} without the "
+                    "worker, as a graph does that was traced or exported with BatchNorm in training mode, "
+                    f"{REDIRECTION_ADVICE}"
+                )
+
+
+def _has_fx_graph(module: nn.Module) -> bool:
+    return not isinstance(module, torch.jit.ScriptModule) and isinstance(getattr(module, "graph", None), torch.fx.Graph)

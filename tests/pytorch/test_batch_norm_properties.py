@@ -1,0 +1,191 @@
+"""On IID data, the fleet's statistics train a network as well as plain BatchNorm does, or the script is refused."""
+
+import copy
+import itertools
+import math
+
+import msgspec
+import pytest
+import torch
+from torch import nn
+
+from harness.torch_training import PLAIN_AVERAGE, start_cluster, take_step
+from pullpush import Worker
+from pullpush.errors import ConfigError
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit")
+
+ALGORITHM = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet")
+PROTOTYPES = torch.randn(10, 3, 8, 8, generator=torch.Generator().manual_seed(0))
+
+
+class ResidualBlock(nn.Module):
+    def __init__(self):
+        super().__init__()
+        first, second = ([nn.Conv2d(16, 16, 3, padding=1, bias=False), nn.BatchNorm2d(16)] for _ in range(2))
+        self.branch = nn.Sequential(*first, nn.ReLU(), *second)
+
+    def forward(self, inputs):
+        return (inputs + self.branch(inputs)).relu()
+
+
+class FunctionalBatchNorm(nn.BatchNorm2d):
+    def forward(self, inputs):
+        tensors = self.running_mean, self.running_var, self.weight, self.bias
+        return nn.functional.batch_norm(inputs, *tensors, self.training, self.momentum, self.eps)
+
+
+def create_resnet(block_count, first_layer_class=nn.BatchNorm2d):
+    torch.manual_seed(1)
+    stem = nn.Conv2d(3, 16, 3, 2, 1, bias=False), first_layer_class(16), nn.ReLU()
+    blocks = [ResidualBlock() for _ in range(block_count)]
+    return nn.Sequential(*stem, *blocks, nn.AdaptiveAvgPool2d(1), nn.Flatten(), nn.Linear(16, 10))
+
+
+def create_batches(count, transform=torch.clone, batch_size=32, seed=1):
+    generator = torch.Generator().manual_seed(seed)
+    labels = torch.randint(10, (count * batch_size,), generator=generator)
+    images = transform(0.5 * PROTOTYPES[labels] + torch.randn(len(labels), 3, 8, 8, generator=generator))
+    return list(zip(images.split(batch_size), labels.split(batch_size), strict=True))
+
+
+@torch.no_grad()
+def measure_accuracy(model, transform=torch.clone):
+    ((images, labels),) = create_batches(1, transform, batch_size=2000, seed=2)
+    return (model.eval()(images).argmax(1) == labels).float().mean().item()
+
+
+def create_cosine(period):
+    return lambda step: (1 + math.cos(math.pi * (step % period) / period)) / 2
+
+
+def train_plainly(model, batches, learning_rate, get_factor):
+    model = copy.deepcopy(model).train()
+    optimizer = torch.optim.SGD(model.parameters(), momentum=0.9, foreach=True)
+    for step, batch in enumerate(batches):
+        optimizer.param_groups[0]["lr"] = learning_rate * get_factor(step)
+        take_step(model, optimizer, batch)
+    return model
+
+
+def train_in_worker(directory, model, batches, learning_rate, get_factor=None, *, local_steps=50, step=take_step):
+    optimizer = torch.optim.SGD(model.parameters(), learning_rate, momentum=0.9, foreach=True)
+    options = {"rounds": len(batches) // local_steps, "local_steps": local_steps, "algorithm": ALGORITHM}
+    with (
+        start_cluster(directory, model, deadline_seconds=600, **options) as cluster,
+        Worker(model, optimizer, cluster.config.path, scheduler=get_factor, scheduler_unit="step", index=0) as worker,
+    ):
+        for batch in itertools.islice(worker.iterate(batches), 3 * len(batches)):
+            step(model, optimizer, batch)
+    assert worker.round is None
+    return model
+
+
+@pytest.fixture(scope="module")
+def pretrained_resnet():
+    return train_plainly(create_resnet(16), create_batches(200), 0.05, lambda step: min(step / 60, (200 - step) / 140))
+
+
+@pytest.mark.parametrize(
+    "get_factor",
+    [
+        lambda step: min((step + 1) / 30, create_cosine(100.5)(step)),
+        lambda step: min(step % 100 / 10, 1.001 - step % 100 / 100) + 1e-4,
+    ],
+    ids=["warm-restarts", "cyclic"],
+)
+def test_rate_that_rises_inside_a_round(tmp_path, get_factor):
+    arguments = create_resnet(8), create_batches(300), 0.15, get_factor
+    expected = measure_accuracy(train_plainly(*arguments))
+    assert measure_accuracy(train_in_worker(tmp_path, *arguments)) > expected - 0.05 > 0.85
+
+
+@pytest.mark.parametrize(
+    ("transform", "learning_rate", "step_count"),
+    [
+        (lambda images: images.transpose(2, 3), 0.1, 200),
+        (lambda images: 0.225 * images + 0.45, 1e-5, 100),
+        (lambda images: images + 1.5, 1e-5, 100),
+    ],
+    ids=["other-images", "unit-range", "shifted"],
+)
+def test_warm_start_on_other_inputs(tmp_path, pretrained_resnet, transform, learning_rate, step_count):
+    batches = create_batches(step_count, transform)
+    arguments = copy.deepcopy(pretrained_resnet), batches, learning_rate, create_cosine(step_count)
+    expected = measure_accuracy(train_plainly(*arguments), transform)
+    actual = measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=100), transform)
+    assert actual > expected - 0.05 > 0.85
+
+
+def test_warm_start_whose_buffers_overflow_float16_takes_steps(tmp_path):
+    model = train_plainly(create_resnet(0), create_batches(300, lambda images: images / 100), 0.001, lambda step: 1)
+    scaler = torch.amp.GradScaler("cpu", init_scale=1)
+
+    def take_scaled_step(model, optimizer, batch):
+        optimizer.zero_grad()
+        with torch.autocast("cpu", torch.float16):
+            loss = nn.functional.cross_entropy(model(batch[0]), batch[1])
+        scaler.scale(loss).backward()
+        scaler.step(optimizer)
+        scaler.update()
+
+    batches = create_batches(10, lambda images: 1000 * images)
+    train_in_worker(tmp_path, model, batches, 0.001, local_steps=10, step=take_scaled_step)
+    assert model[1].running_var.min() > 1e4
+
+
+def test_empty_batches_leave_the_buffers_unchanged(tmp_path):
+    model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
+    expected = copy.deepcopy(model[1])
+
+    def take_empty_step(model, optimizer, batch):
+        model(batch[0][:0]).sum().backward()
+        optimizer.step()
+
+    train_in_worker(tmp_path, model, create_batches(10), 0.01, local_steps=5, step=take_empty_step)
+    assert torch.equal(model[1].running_mean, expected.running_mean)
+    assert torch.equal(model[1].running_var, expected.running_var)
+
+
+def compile_blocks(model):
+    torch.compiler.reset()
+    for module in model:
+        if isinstance(module, ResidualBlock):
+            module.compile(fullgraph=True, backend="eager")
+    return model
+
+
+@pytest.mark.parametrize("create_alias", [torch.jit.script, compile_blocks])
+def test_alias_trains_like_the_original(tmp_path, create_alias):
+    model = create_resnet(10)
+    alias = create_alias(model)
+    arguments = create_batches(6), 0.001, create_cosine(6)
+    expected = train_in_worker(tmp_path / "original", create_resnet(10), *arguments, local_steps=3)
+    train_in_worker(tmp_path / "alias", model, *arguments, local_steps=3, step=lambda _, *rest: take_step(alias, *rest))
+    torch.testing.assert_close(model.state_dict(), expected.state_dict(), rtol=1e-2, atol=1e-2)
+
+
+def export_model(model):
+    return torch.export.export(model, (create_batches(1)[0][0],))
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("capture", "is_alias"),
+    [
+        (torch.fx.symbolic_trace, False),
+        (torch.fx.symbolic_trace, True),
+        (lambda model: torch.export.unflatten(export_model(model)), False),
+    ],
+    ids=["fx", "fx-alias", "unflattened"],
+)
+def test_graph_that_bypasses_the_worker_is_refused_by_its_first_step(tmp_path, capture, is_alias):
+    model = create_resnet(0, FunctionalBatchNorm)
+    graph = capture(model)
+
+    def take_graph_step(_, optimizer, batch):
+        take_step(graph, optimizer, batch)
+        pytest.fail("the first step was accepted")
+
+    with pytest.raises(ConfigError, match="traced or exported with BatchNorm in training mode"):
+        train_in_worker(tmp_path, model if is_alias else graph, create_batches(50), 0.01, step=take_graph_step)

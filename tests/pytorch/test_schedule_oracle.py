@@ -1,0 +1,143 @@
+"""After any checkpoint or repeated round, a worker has the rates of an uninterrupted run, or is refused."""
+
+import copy
+import math
+
+import pytest
+import torch
+from torch.optim import lr_scheduler as schedulers
+
+from harness.torch_training import create_batches, create_classifier, start_cluster, take_step
+from pullpush import Worker
+from pullpush.errors import ConfigError
+from pullpush.worker.torch.schedule import Schedule
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+ROUNDS, LOCAL_STEPS = 20, 25
+STEP_COUNT = ROUNDS * LOCAL_STEPS
+
+
+class DelegatingWarmUp(schedulers.LRScheduler):
+    def __init__(self, optimizer):
+        self.later_scheduler = schedulers.CosineAnnealingLR(optimizer, STEP_COUNT - 10)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (self.last_epoch + 1) / 10 for rate in self.base_lrs]
+
+    def step(self):
+        if self.last_epoch < 9:
+            super().step()
+        else:
+            self.last_epoch += 1
+            self.later_scheduler.step()
+
+
+def create_parts(optimizer):
+    return [schedulers.LinearLR(optimizer, total_iters=10), schedulers.CosineAnnealingLR(optimizer, STEP_COUNT)]
+
+
+def create_cosine(floor, length=STEP_COUNT):
+    return lambda step: min((step + 1) / 10, floor + (1 - floor) * (1 + math.cos(math.pi * step / length)) / 2)
+
+
+SCHEDULERS = {
+    "cosine": lambda optimizer: schedulers.CosineAnnealingLR(optimizer, STEP_COUNT),
+    "step": lambda optimizer: schedulers.StepLR(optimizer, 100, 0.5),
+    "exponential": lambda optimizer: schedulers.ExponentialLR(optimizer, 0.99),
+    "polynomial": lambda optimizer: schedulers.PolynomialLR(optimizer, STEP_COUNT),
+    "one-cycle": lambda optimizer: schedulers.OneCycleLR(optimizer, 0.1, total_steps=STEP_COUNT),
+    "cyclic": lambda optimizer: schedulers.CyclicLR(optimizer, 0.01, 0.1, 70),
+    "warm-restarts": lambda optimizer: schedulers.CosineAnnealingWarmRestarts(optimizer, 70),
+    "lambda": lambda optimizer: schedulers.LambdaLR(optimizer, create_cosine(0.1)),
+    "sequential": lambda optimizer: schedulers.SequentialLR(optimizer, create_parts(optimizer), [10]),
+    "chained": lambda optimizer: schedulers.ChainedScheduler(create_parts(optimizer)),
+    "delegating": DelegatingWarmUp,
+}
+CHECKPOINTS = "none", "optimizer", "optimizer-before-scheduler", "scheduler", "both"
+# The state dict of DelegatingWarmUp holds a copy of the optimizer, so it cannot be restored in plain PyTorch either.
+CASES = [(name, kind) for name in SCHEDULERS for kind in CHECKPOINTS[: 3 if name == "delegating" else None]]
+
+
+def create_optimizer():
+    return torch.optim.SGD([torch.zeros(1)], lr=0.1, momentum=0.9)
+
+
+def get_options(optimizer):
+    return optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]
+
+
+@pytest.mark.parametrize(("name", "checkpoint"), CASES)
+def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, checkpoint):
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS[name](optimizer)
+    expected = []
+    for step in range(STEP_COUNT - 1):
+        expected.append(get_options(optimizer))
+        if step == 240:
+            optimizer_state, scheduler_state = copy.deepcopy((optimizer.state_dict(), scheduler.state_dict()))
+        scheduler.step()
+
+    optimizer = create_optimizer()
+    if checkpoint == "optimizer-before-scheduler":
+        optimizer.load_state_dict(optimizer_state)
+    scheduler = SCHEDULERS[name](optimizer)
+    if checkpoint in ("optimizer", "both"):
+        optimizer.load_state_dict(optimizer_state)
+    if checkpoint in ("scheduler", "both"):
+        scheduler.load_state_dict(scheduler_state)
+    schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS)
+    for schedule_round in (10, 10, 10, 11, 15):
+        schedule.begin_round(schedule_round)
+        for step in range(LOCAL_STEPS):
+            schedule.begin_step(step)
+            assert get_options(optimizer) == pytest.approx(expected[schedule_round * LOCAL_STEPS + step], rel=1e-9)
+
+
+def start_schedule(get_factor, unit=None):
+    optimizer = create_optimizer()
+    schedule = Schedule(optimizer, schedulers.LambdaLR(optimizer, get_factor), unit, ROUNDS, LOCAL_STEPS)
+    schedule.begin_round(15)
+    schedule.infer_unit()
+    return optimizer
+
+
+@pytest.mark.parametrize(
+    "get_factor", [*map(create_cosine, (0, 0.01, 0.1, 0.5)), lambda step: max(0.1, 1 - step / STEP_COUNT)]
+)
+def test_function_whose_decay_ends_at_a_floor_with_the_last_step_counts_steps(get_factor):
+    assert get_options(start_schedule(get_factor))[0] == pytest.approx(0.1 * get_factor(15 * LOCAL_STEPS))
+
+
+@pytest.mark.parametrize("get_factor", [lambda step: 0.995**step, lambda step: 0.1 ** (step // 200)])
+def test_function_that_decays_only_beyond_the_last_round_is_refused(get_factor):
+    with pytest.raises(ConfigError, match="as if sized in steps"):
+        start_schedule(get_factor)
+
+
+@pytest.mark.parametrize(
+    ("get_factor", "message"),
+    [(create_cosine(0, STEP_COUNT // 2), "rises again"), (lambda step: max(0.01, 1 - step / ROUNDS), "stays at 0.01")],
+)
+def test_function_that_is_too_short_is_refused(get_factor, message):
+    with pytest.raises(ConfigError, match=message):
+        start_schedule(get_factor, "step")
+
+
+@pytest.mark.parametrize("option", ["lr", "momentum", "weight_decay"])
+def test_option_that_on_round_end_assigns_is_refused_before_round_1_commits(tmp_path, option):
+    model = create_classifier()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9)
+
+    def assign_option(_):
+        optimizer.param_groups[0][option] = 0.05
+
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=2) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0, on_round_end=assign_option) as worker,
+        pytest.raises(ConfigError, match=r"of group 0 from \S+ to 0\.05"),
+    ):
+        for batch in worker.iterate(create_batches(0)):
+            take_step(model, optimizer, batch)
+    assert worker.array_worker.verified_commit.round == 0
