@@ -9,7 +9,7 @@ import torch
 from benchmarks.simulation.cluster import Attack, Simulation, Uploads
 from benchmarks.simulation.problem import Shard
 from pullpush.algorithm.codec import decode, encode
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import BLOCK_SIZE, Floats
 from pullpush.algorithm.rules.filter_state import DISPLACEMENT_DECAYS
 from pullpush.demo.attacks import ATTACK_NAMES, corrupt_labels, corrupt_model
 
@@ -24,8 +24,10 @@ SHIFT_ATTACKS = (
     "ipm",
 )
 """Send the honest mean plus `strength` x the honest spread in some direction; docs/robustness.md describes each."""
-OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor")
-ALL_ATTACKS = (*OTHER_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
+OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor", "oscillate")
+TENSOR_ATTACKS = ("shrink-first-layer", "shrink-gains")
+"""Send the attacker's own update, except in a few small tensors, at `strength` x its norm there."""
+ALL_ATTACKS = (*OTHER_ATTACKS, *TENSOR_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
 SHIFT_SUM_DECAY = 0.98
 """Of the attackers' own sums. With the filter's longer memory, their corrections are large enough to be detected."""
 
@@ -48,6 +50,8 @@ class AttackOptions:
     """Attackers are the workers with the most data, wherever they are."""
     is_camouflaged: bool = False
     """A shift is added to each attacker's own honest update, rather than to the honest mean."""
+    is_copying: bool = False
+    """A shift is added to the update of the honest worker that deviates most, rather than to the honest mean."""
     is_uncorrected: bool = False
     """Attackers train without drift correction, so their own updates keep the whole bias of their data."""
     imitation: float = 0.0
@@ -118,6 +122,7 @@ class ColludingAttack(Attack):
         self._shift_sum = self._displacements = 0.0
         self._mean_deviations = 0.0
         self._imitated_index = 0
+        self._models: list[Floats] = []
         self._residuals: dict[int, Floats] = {}
 
     def corrupt_shard(self, simulation: Simulation, worker: int) -> Shard:
@@ -157,6 +162,13 @@ class ColludingAttack(Attack):
             self._apply_shift(simulation, uploads, honest)
             if options.imitation:
                 self._add_imitation(uploads, honest)
+        elif name in TENSOR_ATTACKS:
+            self._shrink_tensors(simulation, uploads)
+        elif name == "oscillate":  # minus the second difference of the committed models, at the own update's norm
+            self._models = [*self._models[-2:], simulation.model.copy()]
+            for direction in -np.diff(self._models, 2, axis=0):
+                norms = np.linalg.norm(uploads.updates[attackers], axis=1) * (options.strength or 1.0)
+                uploads.updates[attackers] = np.outer(norms, direction / np.linalg.norm(direction))
         elif name == "absent":
             uploads.is_sealed[attackers] = False
         elif name == "mimic":
@@ -176,14 +188,34 @@ class ColludingAttack(Attack):
                 uploads.updates[worker] = local - start
         self._quantize_updates(uploads.updates, simulation.settings.upload_bits)
 
-    def _add_imitation(self, uploads: Uploads, honest: Floats) -> None:
-        """Adds a part of the largest moving average of an honest worker's deviations."""
+    def _shrink_tensors(self, simulation: Simulation, uploads: Uploads) -> None:
+        """Moves the weights of the first layer or of every BatchNorm layer toward zero, and their biases down."""
+        module = simulation.network.module
+        layers = [layer for layer in module if isinstance(layer, torch.nn.BatchNorm2d)]
+        tensor_indices = {parameter: index for index, parameter in enumerate(module.parameters())}
+        for layer in layers if self._options.attack == "shrink-gains" else module[:1]:
+            for parameter in (layer.weight, layer.bias):
+                first = BLOCK_SIZE * np.searchsorted(simulation.network.block_tensors, tensor_indices[parameter])
+                values = slice(first, first + parameter.numel())
+                direction = -simulation.model[values] if parameter is layer.weight else -np.ones(parameter.numel())
+                direction *= (self._options.strength or 2.0) / np.linalg.norm(direction)
+                for worker in self.attackers:
+                    uploads.updates[worker, values] = np.linalg.norm(uploads.updates[worker, values]) * direction
+                    simulation.states[worker].correction[values] = 0
+
+    def _select_imitated_worker(self, uploads: Uploads, honest: Floats) -> float:
+        """Selects the honest worker with the largest moving average of deviations. Returns the honest spread."""
         deviations = uploads.updates[self._honest_workers] - honest.mean(axis=0)
         radius = np.median(np.linalg.norm(deviations, axis=1))
         self._mean_deviations += (1 - SHIFT_SUM_DECAY) * (deviations / radius - self._mean_deviations)
         norms = np.linalg.norm(self._mean_deviations, axis=1)
         if norms[self._imitated_index] < _IMITATION_HYSTERESIS * norms.max():
             self._imitated_index = norms.argmax()
+        return radius
+
+    def _add_imitation(self, uploads: Uploads, honest: Floats) -> None:
+        """Adds a part of the largest moving average of an honest worker's deviations."""
+        radius = self._select_imitated_worker(uploads, honest)
         imitated = self._mean_deviations[self._imitated_index]
         uploads.updates[self.attackers] += np.float32(self._options.imitation) * radius * imitated
 
@@ -206,6 +238,9 @@ class ColludingAttack(Attack):
             direction -= basis @ (direction @ basis)
             offset = -basis @ (SHIFT_SUM_DECAY * self._shift_sum @ basis)
         base = uploads.updates[self.attackers] if self._options.is_camouflaged else mean
+        if self._options.is_copying:
+            self._select_imitated_worker(uploads, honest)
+            base = uploads.updates[self._honest_workers[self._imitated_index]]
         uploads.updates[self.attackers] = base + radius * offset
         if name == "shift-canceling" and len(self._strengths) % 4 == 3:
             strength = -sum(self._strengths[-3:])  # meant to be filtered, and still to cancel the deviation sums

@@ -2,6 +2,7 @@
 
 import gzip
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,25 @@ from pullpush.demo.tasks import TASKS, Task, create_task
 from pullpush.server.coordinator.round_state import DEADLINE_FACTOR
 
 Shard = tuple[Floats, Indices]
+EXCLUSIVE_CLASS_COUNT = 4
+
+
+def _create_wide_mlp(class_count: int) -> nn.Sequential:
+    """Returns an MLP whose first layer has under 3% of the parameters."""
+    layers = [layer for sizes in pairwise((32, 32, 256, 256, class_count)) for layer in (nn.Linear(*sizes), nn.ReLU())]
+    return nn.Sequential(*layers[:-1])
+
+
+def _create_deep_cnn(class_count: int) -> nn.Sequential:
+    """Returns a CNN with six BatchNorm layers, for the inputs of the task `cnn`."""
+    layers = []
+    for index, (input_count, output_count) in enumerate(pairwise((3, 16, 32, 32, 32, 32, 32))):
+        convolution = nn.Conv2d(input_count, output_count, 3, stride=2 if index < 2 else 1, padding=1, bias=False)
+        layers += [convolution, nn.BatchNorm2d(output_count), nn.ReLU()]
+    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(128, class_count))
+
+
+ARCHITECTURES = {"wide-mlp": _create_wide_mlp, "deep-cnn": _create_deep_cnn}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,6 +48,12 @@ class Scenario:
     worker_count: int = 256
     site_count: int = 4
     concentration: float = 0.1
+    class_group_count: int = 0
+    """If positive, workers and classes are split into this many groups, as when a data set is sorted by class."""
+    exclusive_holder_count: int = 0
+    """If positive, this many workers alone hold the last EXCLUSIVE_CLASS_COUNT classes. The other workers are IID."""
+    architecture: str = ""
+    """A key of ARCHITECTURES, to replace the task's model."""
     seed: int = 0
     round_count: int = 300
     local_steps: int = 500
@@ -112,16 +138,32 @@ def _create_fashion_problem(scenario: Scenario) -> Problem:
     return Problem(module, shards, sites, held_out, sites[held_out_owners], [np.ones(10)] * worker_count, 0.01, 1e-3)
 
 
+def _partition_classes(task: Task, scenario: Scenario) -> Task:
+    """Returns `task` with each group of workers holding one group of classes, in equal parts."""
+    workers, classes = np.arange(scenario.worker_count), np.arange(task.class_count)
+    if count := scenario.class_group_count:
+        worker_groups, class_groups = workers * count // len(workers), classes * count // len(classes)
+    elif count := scenario.exclusive_holder_count:
+        worker_groups, class_groups = workers[::-1] < count, classes[::-1] < EXCLUSIVE_CLASS_COUNT
+    else:
+        return task
+    is_held = worker_groups[:, None] == class_groups
+    priors = is_held / is_held.sum(axis=1, keepdims=True)
+    return replace(task, class_priors=priors, class_shares=np.average(priors, axis=0, weights=task.shard_sizes))
+
+
 def _create_builtin_problem(scenario: Scenario) -> Problem:
     fleet = {name: getattr(scenario, name) for name in ("worker_count", "site_count", "seed", "concentration")}
-    task = create_task(scenario.task, **fleet)
+    task = _partition_classes(create_task(scenario.task, **fleet), scenario)
     definition = TASKS[scenario.task]
     tensors = [*map(task.get_shard, range(scenario.worker_count)), task.held_out]
     *shards, held_out = [(inputs.numpy(), labels.numpy()) for inputs, labels in tensors]
     rates = definition.learning_rate, definition.weight_decay
     held_out_sites = task.sites[task.held_out_workers]
     priors = list(map(task.get_reference_prior, range(len(shards))))
-    return Problem(task.create_model(), shards, task.sites, held_out, held_out_sites, priors, *rates)
+    torch.manual_seed(scenario.seed)
+    module = ARCHITECTURES[scenario.architecture](task.class_count) if scenario.architecture else task.create_model()
+    return Problem(module, shards, task.sites, held_out, held_out_sites, priors, *rates)
 
 
 def create_problem(scenario: Scenario) -> Problem:
