@@ -26,7 +26,7 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 
 _WORKER_COUNT = 64
 _ATTACKER_COUNT = 6
@@ -139,6 +139,7 @@ def measure_speed() -> None:
                 worker_count=worker_count,
                 sketches=sketches,
                 squared_norms=squared_norms,
+                tensor_sketches=generator.standard_normal((worker_count, 161, TENSOR_SKETCH_SIZE), np.float32),
                 shard_weights=np.ones(worker_count),
                 step_fractions=np.ones(worker_count),
                 max_filtered_count=worker_count // 5,

@@ -12,6 +12,7 @@ from pullpush.algorithm.codec import decode
 from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.outer.interface import OuterCoefficients, OuterOptimizer
 from pullpush.algorithm.rules.interface import AggregationRule, RuleResult
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels.interface import Channel
 
@@ -33,7 +34,8 @@ class AbsoluteSumSketcher:
     def measure(self, payload, bits, blocks=slice(None)):
         tensors = self._block_tensors[blocks]
         values = decode(payload, bits, np.empty(len(tensors) * BLOCK_SIZE, np.float32))
-        return np.abs(values).sum(keepdims=True), np.ones(tensors[-1] - tensors[0] + 1)
+        tensor_sketches = np.zeros((tensors[-1] - tensors[0] + 1, TENSOR_SKETCH_SIZE), np.float32)
+        return np.abs(values).sum(keepdims=True), np.ones(len(tensor_sketches)), tensor_sketches
 
 
 class ToyRule(AggregationRule):

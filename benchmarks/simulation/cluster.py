@@ -59,14 +59,16 @@ class Simulation:
 
     def __init__(self, scenario: Scenario, settings: AlgorithmSettings, attack: Attack | None = None) -> None:
         self.scenario = scenario
+        self.problem = problem = create_problem(scenario)
+        shard_sizes = problem.count_classes().sum(axis=1).astype(np.float64)
         self.settings = settings = resolve_settings(
             settings,
             worker_count=scenario.worker_count,
             round_count=scenario.round_count,
             local_steps=scenario.local_steps,
+            shard_sizes=shard_sizes.tolist(),
         )
         self.attack = attack or Attack()
-        self.problem = problem = create_problem(scenario)
         self.network = network = Network(problem.module, problem.held_out[0].shape[1:], Task.batch_size)
         self.rule = create_rule(settings)
         self.outer_optimizer = create_outer_optimizer(get_default_optimizer_kind())
@@ -74,6 +76,7 @@ class Simulation:
 
         self.round_number = 0
         self.spread = 0.0
+        self.rate_factor = 1.0
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
         self.outer_state = self.outer_optimizer.create_state(len(self.model))
@@ -83,8 +86,6 @@ class Simulation:
         self.weight_fractions = np.ones(scenario.worker_count)
         """Of each worker in the last round; NaN if it was not sealed."""
 
-        counts = problem.count_classes()
-        shard_sizes = counts.sum(axis=1).astype(np.float64)
         self.shard_weights = compute_shard_weights(settings, shard_sizes)
         gain_factors = compute_gain_factors(settings, shard_sizes)
         self.states = [ConsensusState(settings, network.block_tensors, factor) for factor in gain_factors]
@@ -166,6 +167,7 @@ class Simulation:
         result = self.rule.compute_weights(inputs, self.rule_state)
         self.rule_state = result.state
         self.spread = result.spread
+        self.rate_factor = result.rate_factor
         self.weight_fractions[:] = np.nan
         self.weight_fractions[workers] = result.weight_fractions
 
@@ -218,7 +220,9 @@ class Simulation:
     def measure_uploads(self, payloads: list[Bytes], bits: int, uploads: Uploads) -> RuleInputs:
         """Returns the rule's inputs for the workers that are sealed and whose uploads an aggregator would accept."""
         measurements = [self.sketcher.measure(payload, bits) for payload in payloads]
-        sketches, squared_norms = (np.array(rows, np.float64) for rows in zip(*measurements, strict=True))
+        sketches, squared_norms, tensor_sketches = (
+            np.array(rows, np.float64) for rows in zip(*measurements, strict=True)
+        )
         is_valid = np.isfinite(squared_norms).all(axis=1)
         for name, rows in uploads.channel_payloads.items():
             for worker, payload in enumerate(rows):
@@ -234,6 +238,7 @@ class Simulation:
             worker_count=len(payloads),
             sketches=sketches[workers],
             squared_norms=squared_norms[workers],
+            tensor_sketches=tensor_sketches[workers].astype(np.float32),
             shard_weights=self.shard_weights[workers],
             step_fractions=uploads.step_fractions[workers],
             max_filtered_count=2 * self.settings.get_byzantine_count(len(payloads)),
@@ -278,7 +283,7 @@ class Simulation:
 
     def _apply_outer_step(self, update: Floats) -> None:
         optimizer = self.outer_optimizer
-        coefficients = self._compute_coefficients()
+        coefficients = self._compute_coefficients().damp_rate(self.rate_factor)
         optimizer.apply_step(update, coefficients, self.model, self.outer_state, self.model, self.outer_state)
         if not np.isfinite(self.model).all():
             raise FloatingPointError("the model is not finite")

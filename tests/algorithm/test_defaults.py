@@ -48,3 +48,11 @@ def test_every_derived_value_is_valid_in_a_cluster_file():
 def test_explicit_values_are_kept():
     options = {"outer_rate": 0.7, "outer_momentum": 0, "drift_gain": 0, "drift_decay": 1, "second_moment": "element"}
     assert options.items() <= msgspec.to_builtins(resolve_size(256, 1500, 100, **options)).items()
+
+
+def test_dominant_shard_lowers_the_outer_gain():
+    """A shard with a third of the data leaves the noise of 8.4 equal workers."""
+    settings = resolve_settings(
+        AlgorithmSettings(), worker_count=64, round_count=1500, local_steps=100, shard_sizes=[31.5] + [1.0] * 63
+    )
+    assert settings.outer_rate / (1 - settings.outer_momentum) == pytest.approx(4.2, abs=0.1)

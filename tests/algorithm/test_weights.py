@@ -3,41 +3,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
-from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
 from pullpush.algorithm.rules.spectral import TRUST_RECOVERY
-from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
+from tests.algorithm.sketch_fleet import Fleet
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
-
-
-class Fleet:
-    """Draws sketches of norm about 1, and carries the state from round to round."""
-
-    def __init__(self, worker_count=100, rule="spectral"):
-        self.worker_count = worker_count
-        self.rule = create_rule(AlgorithmSettings(rule=rule))
-        self.state = EMPTY_RULE_STATE
-        self.generator = np.random.default_rng(0)
-
-    def draw_sketches(self, count=None):
-        return self.generator.standard_normal((count or self.worker_count, SKETCH_SIZE)) / np.sqrt(SKETCH_SIZE)
-
-    def compute_weights(self, sketches, **overrides):
-        ones = np.ones(len(sketches))
-        arguments = {
-            "workers": np.arange(len(sketches)),
-            "worker_count": self.worker_count,
-            "squared_norms": (sketches**2).sum(axis=1, keepdims=True),
-            "shard_weights": ones,
-            "step_fractions": ones,
-            "max_filtered_count": self.worker_count // 5,
-        }
-        result = self.rule.compute_weights(RuleInputs(sketches=sketches, **arguments | overrides), self.state)
-        self.state = result.state
-        return result
 
 
 def test_mean_rule_weighs_by_shard_size_alone():
@@ -267,3 +238,117 @@ def test_support_of_one_honest_worker_does_not_lift_the_limits():
         sketches[:10] += 0.3 * shift + 0.3 * class_bias
         trust = fleet.compute_weights(sketches).weight_fractions
     assert trust[:10].max() < 0.3 and trust[11:].mean() > 0.95
+
+
+@pytest.mark.parametrize("rule", ["median", "trimmed_mean", "spectral"])
+def test_one_worker_sets_neither_the_spread_nor_the_outer_rate(rule):
+    fleet = Fleet(20, rule)
+    direction = fleet.draw_sketches(1)
+    for sign in [1, -1] * 10:
+        result = fleet.compute_weights(np.r_[sign * 1e6 * direction, fleet.draw_sketches(19)])
+        assert result.spread == pytest.approx(1, abs=0.1) and result.rate_factor == 1
+
+
+@pytest.mark.parametrize("worker_count", [3, 4, 9])
+def test_tensor_that_one_worker_trains_keeps_its_weight_if_f_is_zero(worker_count):
+    fleet = Fleet(worker_count)
+    squared_norms = np.c_[np.ones(worker_count), np.eye(worker_count)]
+    weights = fleet.compute_weights(fleet.draw_sketches(), squared_norms=squared_norms).weights
+    np.testing.assert_allclose(weights, 1 / worker_count, rtol=1e-6)
+
+
+def test_one_scaled_update_is_clipped_if_f_is_zero():
+    fleet = Fleet(4)
+    assert fleet.compute_weights(fleet.draw_sketches() * [[100], [1], [1], [1]]).weight_fractions[0] < 0.015
+
+
+def get_tensor_weights(edit_tensor_sketches, tensor_count=161):
+    """Returns the mean weight by [worker, tensor] over the last 20 of 40 rounds, relative to the nominal weight."""
+    fleet = Fleet(20)
+    weights = []
+    for _ in range(40):
+        tensor_sketches = fleet.generator.standard_normal((20, tensor_count, TENSOR_SKETCH_SIZE), np.float32)
+        edit_tensor_sketches(tensor_sketches)
+        squared_norms = np.square(tensor_sketches, dtype=np.float64).sum(axis=2)
+        options = {"tensor_sketches": tensor_sketches, "squared_norms": squared_norms}
+        weights.append(fleet.compute_weights(fleet.draw_sketches(), **options).weights)
+    return 20 * np.mean(weights[20:], axis=0)
+
+
+@pytest.mark.parametrize("tensor_count", [8, 161, 600])
+def test_persistent_shift_of_a_small_tensor_loses_its_weight_in_that_tensor(tensor_count):
+    def shift_last_tensor(tensor_sketches):
+        tensor_sketches[:2, -1] = 1
+        tensor_sketches[:, -1] *= 1e-3
+
+    weights = get_tensor_weights(shift_last_tensor, tensor_count)
+    assert weights[:2, -1].max() < 0.2 and weights[2:, -1].min() > 0.95
+    assert weights[:, :-3].mean(axis=1).min() > 0.9
+    np.testing.assert_allclose(weights.mean(axis=0), 1, atol=0.01)
+
+
+def test_tensor_that_more_than_f_workers_train_keeps_its_weight():
+    def train_head_on_three_workers(tensor_sketches):
+        tensor_sketches[:3, 0] = 1 + 0.1 * tensor_sketches[:3, 0]
+        tensor_sketches[3:, 0] = 0
+
+    assert get_tensor_weights(train_head_on_three_workers)[:3, 0].min() > 0.95
+
+
+def test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size():
+    fleet = Fleet()
+    biases = np.repeat(fleet.draw_sketches(10), 10, axis=0)[fleet.generator.permutation(100)]
+    progress = fleet.draw_sketches(1)
+    for progress_factor in [0.15] * 40 + [0] * 100:  # The agreement vanishes with the learning rate.
+        sketches = fleet.draw_sketches() + 0.3 * (biases - biases.mean(axis=0)) + progress_factor * progress
+        sketches[:10] *= -1
+        trust = fleet.compute_weights(sketches).weight_fractions
+        progress = fleet.draw_sketches(1)
+    assert trust[:10].max() < 0.05 and trust[10:].mean() > 0.9
+
+
+def get_exclusive_holder_weights(holder_count, edit_biases=lambda biases, progress: None):
+    """Returns the final weights of workers that share a large bias in a fleet that is otherwise IID. f is 4."""
+    fleet = Fleet(40)
+    bias, progress = fleet.draw_sketches(2)
+    biases = np.outer(np.arange(40) < holder_count, 0.5 * bias)
+    edit_biases(biases, progress)
+    for _ in range(100):
+        result = fleet.compute_weights(fleet.draw_sketches() + biases - biases.mean(axis=0) + 0.3 * progress)
+    return result.weight_fractions[:holder_count]
+
+
+@pytest.mark.parametrize("holder_count", [5, 10, 18])
+def test_lasting_bias_of_more_than_f_workers_keeps_its_weight(holder_count):
+    assert get_exclusive_holder_weights(holder_count).min() > 0.95
+
+
+def test_lasting_bias_of_f_workers_loses_its_weight():
+    assert get_exclusive_holder_weights(4).max() < 0.1
+
+
+@pytest.mark.parametrize("kind", ["along the displacement", "orthogonal", "amplified"])
+def test_attackers_that_change_the_bias_of_one_honest_holder_are_not_a_minority(kind):
+    def add_shift(biases, progress):
+        shifts = {
+            "along the displacement": -0.1 * progress,
+            "orthogonal": 0.3 * progress[::-1],
+            "amplified": 2 * biases[0],
+        }
+        biases[:4] += shifts[kind]
+
+    assert get_exclusive_holder_weights(5, add_shift)[:4].max() < 0.4
+
+
+def test_state_of_an_earlier_release_is_continued():
+    """Release 0.1.0 stored two rows of displacements, then one row per worker."""
+    fleet = Fleet(20)
+    rows = fleet.generator.random((22, 2 * SKETCH_SIZE + 1), np.float32)
+    rows[:, -1] = np.r_[77, np.zeros(20), 1]
+    state = FilterState(rows.ravel(), 20)
+    assert state.aggregate_count == 77
+    np.testing.assert_array_equal(state.worker_rows, rows[2:])
+    np.testing.assert_array_equal(state.get_displacements().ravel(), rows[:2, :-1].ravel())
+    fleet.state = rows.ravel()
+    assert fleet.compute_weights(fleet.draw_sketches()).weight_fractions[-1] <= TRUST_RECOVERY + 1e-6
+    assert FilterState(fleet.state, 20).aggregate_count == 78

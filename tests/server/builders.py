@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 from pullpush.config import ClusterFile, Config, RunSettings, ServerSpec
 from pullpush.launcher.local.local_cluster import plan_worker_groups
 from pullpush.protocol.layout import TensorSpec
@@ -49,8 +49,9 @@ def create_header(round_number=5, nonce="nonce", projected_seconds=10.0):
 
 def create_receipt(slicing, worker, index, header, token=0):
     if slicing.get_channel(index):
-        return Receipt(worker, index, token, header, b"", b"")
+        return Receipt(worker, index, token, header, b"", b"", b"")
     tensors = slicing.get_tensor_range(index)
     sketch = np.ones(SKETCH_SIZE, np.float32)
     norms = np.ones(tensors.stop - tensors.start)
-    return Receipt(worker, index, token, header, sketch.tobytes(), norms.tobytes())
+    tensor_sketches = np.ones((len(norms), TENSOR_SKETCH_SIZE), np.float32)
+    return Receipt(worker, index, token, header, sketch.tobytes(), norms.tobytes(), tensor_sketches.tobytes())

@@ -4,11 +4,14 @@ journal/outer-gain.md has the evidence for each constant.
 """
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings, ResolvedSettings
+from pullpush.algorithm.shard_weights import compute_shard_weights
 
 _MAX_OUTER_RATE = 1.3
 """Above 4 / 3, a high momentum diverges in a direction in which the workers converge within a round."""
@@ -28,10 +31,16 @@ def _compute_max_horizon(round_count: int) -> float:
     return math.pow(round_count, _HORIZON_EXPONENT)
 
 
-def compute_outer_gain(worker_count: int, round_count: int, local_steps: int) -> float:
+def _count_effective_workers(settings: AlgorithmSettings, shard_sizes: Sequence[float]) -> float:
+    """Returns the number of equal weights that would divide the updates' noise by as much as these shards' do."""
+    weights = compute_shard_weights(settings, np.array(shard_sizes, np.float64))
+    return round(1 / float(np.square(weights).sum()), 4)
+
+
+def compute_outer_gain(worker_count: int, effective_count: float, round_count: int, local_steps: int) -> float:
     """Returns `outer_rate / (1 - outer_momentum)`, the factor by which the outer step multiplies the learning rate."""
-    # The gain multiplies the noise that averaging has divided by worker_count.
-    fleet_limit = worker_count / 2
+    # The gain multiplies the noise that averaging has divided by effective_count.
+    fleet_limit = effective_count / 2
     # A short run from a good model has no time to undo that noise.
     length_limit = math.sqrt(worker_count * round_count * local_steps / _STEP_COUNT_AT_UNIT_GAIN)
     # The inner optimizer's momentum outlasts a short round, and two momenta in series oscillate.
@@ -41,10 +50,16 @@ def compute_outer_gain(worker_count: int, round_count: int, local_steps: int) ->
 
 
 def resolve_settings(
-    settings: AlgorithmSettings, *, worker_count: int, round_count: int, local_steps: int
+    settings: AlgorithmSettings,
+    *,
+    worker_count: int,
+    round_count: int,
+    local_steps: int,
+    shard_sizes: Sequence[float] = (),
 ) -> ResolvedSettings:
-    """Returns `settings` with a value for each "auto". The values do not depend on the other settings."""
-    outer_gain = compute_outer_gain(worker_count, round_count, local_steps)
+    """Returns `settings` with a value for each "auto". Without `shard_sizes`, the shards are equal."""
+    effective_count = _count_effective_workers(settings, shard_sizes) if len(set(shard_sizes)) > 1 else worker_count
+    outer_gain = compute_outer_gain(worker_count, effective_count, round_count, local_steps)
     outer_rate = min(outer_gain, _MAX_OUTER_RATE)
     # The correction and the momentum are two integrators in series, so a longer horizon needs a slower correction.
     drift_gain = min(_MAX_DRIFT_GAIN, _DRIFT_GAIN_PER_HORIZON / _compute_max_horizon(round_count))

@@ -8,10 +8,12 @@ from pullpush.algorithm.codec import decode_block, split_payload
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
 
 SKETCH_SIZE = 1024
+TENSOR_SKETCH_SIZE = 32
+_BUCKET_COUNT = SKETCH_SIZE + BLOCK_SIZE  # per tensor
 _SIGN_COUNT = 4096
 
 
-@compile_kernel(reassociate=True)
+@compile_kernel()
 def _measure_blocks(
     floats: Floats,
     codes: Bytes,
@@ -21,18 +23,20 @@ def _measure_blocks(
     bucket_offsets: Indices,
     block_tensors: Indices,
     buckets: Floats,
-    squared_norms: Doubles,
+    squares: Doubles,
 ) -> None:
     values = np.empty(BLOCK_SIZE, np.float32)
     for block in range(len(block_tensors)):
         decode_block(floats, codes, bits, block, values)
         block_signs = signs[sign_offsets[block] : sign_offsets[block] + BLOCK_SIZE]
-        target = buckets[bucket_offsets[block] : bucket_offsets[block] + BLOCK_SIZE]
-        total = np.float32(0)
+        tensor = block_tensors[block] - block_tensors[0]
+        first = tensor * _BUCKET_COUNT + bucket_offsets[block]
+        target = buckets[first : first + BLOCK_SIZE]
+        # One sum per index in the block vectorizes without reassociation, so every CPU gives the same bits.
+        totals = squares[tensor * BLOCK_SIZE : (tensor + 1) * BLOCK_SIZE]
         for j in range(BLOCK_SIZE):
-            total += values[j] * values[j]
+            totals[j] += values[j] * values[j]
             target[j] += block_signs[j] * values[j]
-        squared_norms[block_tensors[block] - block_tensors[0]] += total
 
 
 class Projection:
@@ -51,17 +55,19 @@ class Projection:
         self._sign_offsets = generator.integers(_SIGN_COUNT, size=len(block_tensors))
         self._bucket_offsets = generator.integers(SKETCH_SIZE, size=len(block_tensors))
 
-    def measure(self, payload: Bytes, bits: int, blocks: slice = slice(None)) -> tuple[Floats, Doubles]:
-        """Returns the sketch of the payload of `blocks`, and its squared norm in each tensor that they overlap.
+    def measure(self, payload: Bytes, bits: int, blocks: slice = slice(None)) -> tuple[Floats, Doubles, Floats]:
+        """Returns the sketch of the payload of `blocks`, and a squared norm and a short sketch per overlapped tensor.
 
         A non-finite or overflowing value gives a non-finite squared norm.
         """
         tensors = self._block_tensors[blocks]
-        buckets = np.zeros(SKETCH_SIZE + BLOCK_SIZE, np.float32)
-        squared_norms = np.zeros(tensors[-1] - tensors[0] + 1)
+        buckets = np.zeros((tensors[-1] - tensors[0] + 1, _BUCKET_COUNT), np.float32)
+        squares = np.zeros((len(buckets), BLOCK_SIZE))
         floats, codes = split_payload(payload, len(tensors) * BLOCK_SIZE, bits)
         offsets = self._sign_offsets[blocks], self._bucket_offsets[blocks]
-        _measure_blocks(floats, codes, bits, self._signs, *offsets, tensors, buckets, squared_norms)
+        _measure_blocks(floats, codes, bits, self._signs, *offsets, tensors, buckets.ravel(), squares.ravel())
         with np.errstate(all="ignore"):
-            buckets[:BLOCK_SIZE] += buckets[SKETCH_SIZE:]
-        return buckets[:SKETCH_SIZE], squared_norms
+            tensor_sketches = buckets.reshape(len(buckets), -1, TENSOR_SKETCH_SIZE).sum(axis=1)
+            sketch = buckets.sum(axis=0)
+            sketch[:BLOCK_SIZE] += sketch[SKETCH_SIZE:]
+        return sketch[:SKETCH_SIZE], squares.sum(axis=1), tensor_sketches

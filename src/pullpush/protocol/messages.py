@@ -9,7 +9,7 @@ from pullpush.config import ServerSpec
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
@@ -93,6 +93,7 @@ class Receipt(Struct, frozen=True, array_like=True):
     header: ContributionHeader
     sketch: bytes
     squared_norms: bytes
+    tensor_sketches: bytes
 
 
 class Refusal(Struct, frozen=True, array_like=True):

@@ -57,7 +57,11 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
 def _resolve_algorithm(config: Config) -> ResolvedSettings:
     run = config.run
     return resolve_settings(
-        config.algorithm, worker_count=config.worker_count, round_count=run.rounds, local_steps=run.local_steps
+        config.algorithm,
+        worker_count=config.worker_count,
+        round_count=run.rounds,
+        local_steps=run.local_steps,
+        shard_sizes=config.shard_sizes,
     )
 
 

@@ -16,6 +16,10 @@ class OuterCoefficients(NamedTuple):
     rate: float
     momentum: float
 
+    def damp_rate(self, factor: float) -> "OuterCoefficients":
+        """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""
+        return self._replace(rate=max(factor * self.rate, min(self.rate, 1 - self.momentum)))
+
 
 class OuterOptimizer(ABC):
     """Computes the next committed parameters from a round's aggregate. Instances hold no state between rounds."""

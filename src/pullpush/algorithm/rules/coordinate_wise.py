@@ -12,7 +12,7 @@ _CHUNK_VALUES = 1 << 17
 
 
 class TrimmedMeanRule(MeanRule):
-    """Drops the f lowest and the f highest values of each coordinate. The weights only give the spread."""
+    """Drops the f lowest and the f highest values of each coordinate. The weights are not used."""
 
     is_coordinate_wise = True
 

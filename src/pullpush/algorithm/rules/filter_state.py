@@ -3,32 +3,61 @@
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.sketch import SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 
 DEVIATION_SUM_DECAYS = (0.996, 0.85)
 """Per round. The first outlasts the memory of drift correction, which amplifies a persistent bias."""
 DISPLACEMENT_DECAYS = (1.0, 0.998, 0.985, 0.93)
 """Per round. `filter_groups` requires the first to be 1."""
+MAX_TENSOR_SUM_COUNT = 256
+"""Per worker. In a model with more tensors, neighbors share a sum, so that the state fits into one message."""
 
 _ROW_SIZE = len(DEVIATION_SUM_DECAYS) * SKETCH_SIZE + 1
 _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(DEVIATION_SUM_DECAYS)
 
 
-class FilterState:
-    """A writable copy of a stored state. A row is one sketch per value of DEVIATION_SUM_DECAYS, then one number.
+def _split_sections(stored: Floats) -> list[Floats]:
+    """A state ends with the shape of each section and minus their count. An older state is one section, and no more."""
+    if not len(stored) or stored[-1] > -1:
+        return [stored]
+    shapes = stored[2 * int(stored[-1]) - 1 : -1].astype(np.int64).reshape(-1, 2)
+    return np.split(stored, shapes.prod(axis=1).cumsum())[:-1]
 
-    The leading rows hold the model's displacements: sums of the aggregates, one per value of DISPLACEMENT_DECAYS.
-    The first row's number counts those aggregates. A row per worker follows, with the decayed sums of its deviations
-    and the trust that it has yet to recover.
+
+class FilterState:
+    """A writable copy of a stored state, which consists of two-dimensional sections.
+
+    In the first section, a row is one sketch per value of DEVIATION_SUM_DECAYS, then one number. The leading rows hold
+    the model's displacements: sums of the aggregates, one per value of DISPLACEMENT_DECAYS. The first row's number
+    counts those aggregates. A row per worker follows, with the decayed sums of its deviations and the trust that it
+    has yet to recover.
+
+    The other sections belong to damping.py, opposition.py and tensor_filter.py.
     """
 
-    def __init__(self, stored: Floats, worker_count: int) -> None:
-        """Workers that `stored` lacks get a row of zeros."""
-        self.values = np.zeros(max(len(stored), (_DISPLACEMENT_ROW_COUNT + worker_count) * _ROW_SIZE), np.float32)
-        self.values[: len(stored)] = stored
-        rows = self.values.reshape(-1, _ROW_SIZE)
+    def __init__(self, stored: Floats, worker_count: int, tensor_count: int = 1) -> None:
+        """Workers and sections that `stored` lacks are filled with zeros."""
+        stored_sections = _split_sections(stored)
+        worker_count = max(worker_count, len(stored_sections[0]) // _ROW_SIZE - _DISPLACEMENT_ROW_COUNT)
+        tensor_count = min(tensor_count, MAX_TENSOR_SUM_COUNT)
+        shapes = [
+            (_DISPLACEMENT_ROW_COUNT + worker_count, _ROW_SIZE),
+            (1, SKETCH_SIZE + 4),
+            (worker_count, 2),
+            (worker_count, tensor_count * TENSOR_SKETCH_SIZE),
+        ]
+        trailer = np.append(shapes, -len(shapes))
+        self.values = np.zeros(np.prod(shapes, axis=1).sum() + len(trailer), np.float32)
+        self.values[-len(trailer) :] = trailer
+        sections = _split_sections(self.values)
+        for section, stored_section in zip(sections, stored_sections, strict=False):
+            section[: len(stored_section)] = stored_section
+        rows = sections[0].reshape(-1, _ROW_SIZE)
         self._displacement_rows = rows[:_DISPLACEMENT_ROW_COUNT, :-1]
         self.worker_rows = rows[_DISPLACEMENT_ROW_COUNT:]
+        self.damping_row = sections[1]
+        self.opposition_rows = sections[2].reshape(worker_count, -1)
+        self.tensor_sums = sections[3].reshape(worker_count, tensor_count, TENSOR_SKETCH_SIZE)
 
     @property
     def aggregate_count(self) -> int:

@@ -17,8 +17,8 @@ EMPTY_RULE_STATE: Floats = np.zeros(0, np.float32)
 class Sketcher(Protocol):
     """Measures uploads on an aggregator. The leader adds up the results of a contribution's slices."""
 
-    def measure(self, payload: Bytes, bits: int, blocks: slice = ...) -> tuple[Floats, Doubles]:
-        """Returns the sketch of the payload of `blocks`, and its squared norm in each tensor that they overlap."""
+    def measure(self, payload: Bytes, bits: int, blocks: slice = ...) -> tuple[Floats, Doubles, Floats]:
+        """Returns the sketch of the payload of `blocks`, and a squared norm and a sketch per overlapped tensor."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,6 +33,8 @@ class RuleInputs:
     """[contribution, sketch_size]"""
     squared_norms: Doubles
     """[contribution, tensor]"""
+    tensor_sketches: Floats
+    """[contribution, tensor, TENSOR_SKETCH_SIZE]"""
     shard_weights: Doubles
     """The nominal weights."""
     step_fractions: Doubles
@@ -53,6 +55,8 @@ class RuleResult:
     """Median distance of an update from the aggregate, estimated from the sketches."""
     state: Floats
     """One-dimensional. The replicas store it, and the next round receives it if this round commits."""
+    rate_factor: float = 1.0
+    """Multiplies this round's outer rate. It is below 1 if the outer step has been oscillating."""
 
 
 class AggregationRule(ABC):

@@ -3,6 +3,7 @@
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.rules.damping import compute_rate_factor
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 
@@ -12,8 +13,10 @@ class MeanRule(AggregationRule):
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
         ones = np.ones(len(inputs.workers))
-        filter_state = FilterState(state, inputs.worker_count)
-        return compute_weighted_mean(inputs, filter_state, ones, ones, np.ones_like(inputs.squared_norms))
+        filter_state = FilterState(state, inputs.worker_count, tensor_count=0)
+        # Nothing is clipped here, so one worker could set the mean of the sketches, and with it the spread.
+        center = np.median(inputs.sketches, axis=0) if self.is_coordinate_wise else None
+        return compute_weighted_mean(inputs, filter_state, ones, ones, np.ones_like(inputs.squared_norms), center)
 
 
 def compute_median_norm(rows: Doubles) -> float:
@@ -22,16 +25,25 @@ def compute_median_norm(rows: Doubles) -> float:
 
 
 def compute_weighted_mean(
-    inputs: RuleInputs, state: FilterState, trust: Doubles, clip_factors: Doubles, tensor_clip_factors: Doubles
+    inputs: RuleInputs,
+    state: FilterState,
+    trust: Doubles,
+    clip_factors: Doubles,
+    tensor_factors: Doubles,
+    center: Doubles | None = None,
 ) -> RuleResult:
-    """Returns the mean of the clipped updates, weighted by `trust` x nominal weight, and adds it to `state`."""
+    """Returns the mean of the clipped updates, weighted by `trust` x nominal weight, and adds it to `state`.
+
+    `center` stands for the sketch of the aggregate, if the aggregate is not that mean.
+    """
     shares = trust * inputs.shard_weights / (trust @ inputs.shard_weights)
     sketches = inputs.sketches * clip_factors[:, None]
-    aggregate = shares @ sketches
+    aggregate = shares @ sketches if center is None else center
+    spread = compute_median_norm(sketches - aggregate)
+    rate_factor = compute_rate_factor(state, sketches, aggregate, shares, spread)
     state.add_aggregate(aggregate)
-    sketches -= aggregate
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.
     floors = np.where(trust > 0, 1e-37, 0.0)
-    weights = np.maximum((shares * clip_factors)[:, None] * tensor_clip_factors, floors[:, None])
+    weights = np.maximum((shares * clip_factors)[:, None] * tensor_factors, floors[:, None])
     weight_fractions = np.maximum(trust * clip_factors, floors)
-    return RuleResult(weights.astype(np.float32), weight_fractions, compute_median_norm(sketches), state.values)
+    return RuleResult(weights.astype(np.float32), weight_fractions, spread, state.values, rate_factor)

@@ -10,6 +10,9 @@ from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterSt
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
+from pullpush.algorithm.rules.minorities import find_minorities
+from pullpush.algorithm.rules.opposition import filter_opposition
+from pullpush.algorithm.rules.tensor_filter import filter_tensors
 
 NORM_CLIP_FACTOR = 1.25
 """Limit of an update's norm, as a multiple of the (f + 1)-th largest norm. See journal/clipping.md."""
@@ -38,19 +41,28 @@ class SpectralRule(AggregationRule):
     caps_shard_weights = True
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
-        filter_state = FilterState(state, inputs.worker_count)
+        filter_state = FilterState(state, inputs.worker_count, tensor_count=inputs.squared_norms.shape[1])
         byzantine_count = self.settings.get_byzantine_count(len(filter_state.worker_rows))
         minority_count = (len(inputs.workers) - 1) // 2
-        clip_factors, tensor_clip_factors = _clip_norms(inputs.squared_norms, byzantine_count)
+        clip_factors, tensor_factors = _clip_norms(inputs.squared_norms, byzantine_count)
 
         trust = np.ones(len(inputs.workers))
+        tensor_trust = np.ones_like(tensor_factors)
         if group_size := min(byzantine_count, minority_count):
-            trust = _compute_trust(inputs, clip_factors, filter_state, group_size)
+            trust, coverage = _compute_trust(inputs, clip_factors, filter_state, group_size)
+            ceiling = filter_opposition(filter_state.opposition_rows, inputs.workers, inputs.sketches, group_size)
+            trust = np.minimum(trust, ceiling)
+            sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
+            sums = filter_state.tensor_sums
+            tensor_trust = filter_tensors(sums, inputs.workers, sketches, coverage, trust, group_size)
 
         weight_fractions = trust * clip_factors
         lowest = np.argsort(weight_fractions, kind="stable")[: np.clip(inputs.max_filtered_count, 0, minority_count)]
         trust[lowest[weight_fractions[lowest] < MIN_WEIGHT_FRACTION]] = 0
-        return compute_weighted_mean(inputs, filter_state, trust, clip_factors, tensor_clip_factors)
+        # In each tensor, the other workers take over the weight that a worker loses there.
+        shares = trust * inputs.shard_weights
+        tensor_factors *= tensor_trust * shares.sum() / (shares @ tensor_trust)
+        return compute_weighted_mean(inputs, filter_state, trust, clip_factors, tensor_factors)
 
 
 def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
@@ -61,9 +73,12 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
     norms = np.sqrt(squared_norms.sum(axis=1))
     tensor_norms = np.sqrt(squared_norms)
+    minority_count = (len(norms) - 1) // 2
     # The index of the largest norm that some honest worker is certain to reach.
-    rank = -1 - min(max(byzantine_count, 1), (len(norms) - 1) // 2)
-    limit = min(NORM_CLIP_FACTOR * np.sort(norms)[rank], MEDIAN_CLIP_FACTOR * np.median(norms))
+    rank = -1 - min(byzantine_count, minority_count)
+    # With f = 0, one broken worker's whole update is still clipped. A tensor is not: one worker may train it alone.
+    update_rank = -1 - min(max(byzantine_count, 1), minority_count)
+    limit = min(NORM_CLIP_FACTOR * np.sort(norms)[update_rank], MEDIAN_CLIP_FACTOR * np.median(norms))
     tensor_limits = TENSOR_CLIP_FACTOR * np.sort(tensor_norms, axis=0)[rank]
     # A sketch cannot follow a factor on one tensor, so a tensor's excess beyond the slack scales the whole update.
     factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
@@ -71,8 +86,8 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> Floats:
-    """Returns each sketch minus its expected value, in units of the median distance between the two.
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Floats, Doubles]:
+    """Returns each sketch minus its expected value, in units of the median distance between the two, and its coverage.
 
     A worker with fewer steps than the median may cover any part of the mean update between its share of the steps and
     all of it. A false claim of fewer steps thus permits only a shorter update.
@@ -86,15 +101,17 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     deviations -= deviations.mean(axis=0)
     # The lower bounds keep rounding errors among identical updates from counting as deviations.
     deviations /= max(compute_median_norm(deviations), 1e-4 * sketches.max(), -1e-4 * sketches.min(), 1e-100)
-    return deviations.astype(np.float32)
+    return deviations.astype(np.float32), coverage
 
 
-def _compute_trust(inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int) -> Doubles:
-    """Returns each contribution's trust, and adds this round to the workers' rows of `state`."""
+def _compute_trust(
+    inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int
+) -> tuple[Doubles, Doubles]:
+    """Returns each contribution's trust and coverage, and adds this round to the workers' rows of `state`."""
     rows = state.worker_rows
     is_sealed = np.isin(np.arange(len(rows)), inputs.workers)
     ceiling: Doubles = np.minimum(1 - rows[is_sealed, -1] + TRUST_RECOVERY, 1)
-    deviations = _compute_deviations(inputs.sketches * clip_factors[:, None], inputs.step_fractions, ceiling)
+    deviations, coverage = _compute_deviations(inputs.sketches * clip_factors[:, None], inputs.step_fractions, ceiling)
     displacements = state.get_displacements().astype(np.float64)
     directions = (displacements / (np.linalg.norm(displacements, axis=1, keepdims=True) + 1e-100)).astype(np.float32)
     max_supported_ratio = MAX_SUPPORTED_RATIO + SUPPORT_WARMUP_ROUND_COUNT / (1 + state.aggregate_count)
@@ -104,17 +121,21 @@ def _compute_trust(inputs: RuleInputs, clip_factors: Doubles, state: FilterState
     # The longer sum takes what the test of the shorter one let through. Otherwise a worker could cancel it with
     # updates that the model receives at a lower weight.
     totals = np.split(rows[:, :-1], len(DEVIATION_SUM_DECAYS), axis=1)
+    is_minority = find_minorities(totals[0], directions, group_size)
+    is_tested = is_sealed & ~is_minority
+    if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
+        is_tested = is_sealed
     for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= shares @ deviations / shares.sum()
         total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
-        trust *= filter_groups(
+        trust[is_tested[is_sealed]] *= filter_groups(
             total,
             directions,
-            is_sealed,
+            is_tested,
             group_size,
             max_supported_ratio=max_supported_ratio,
             is_long_sum=total is totals[0],
         )
     rows[is_sealed, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
-    return np.minimum(trust, ceiling, out=trust)
+    return np.minimum(trust, ceiling, out=trust), coverage

@@ -111,11 +111,13 @@ class Uploads:
             raise
         return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measurements), payload, allocation)
 
-    def _measure_payload(self, index: int, payload: Bytes) -> tuple[bytes, bytes]:
+    def _measure_payload(self, index: int, payload: Bytes) -> tuple[bytes, bytes, bytes]:
         if channel := self.slicing.get_channel(index):
             channel.validate_payload(payload)
-            return b"", b""
-        sketch, squared_norms = self._sketcher.measure(payload, self.bits, self.slicing.block_ranges[index])
+            return b"", b"", b""
+        sketch, squared_norms, tensor_sketches = self._sketcher.measure(
+            payload, self.bits, self.slicing.block_ranges[index]
+        )
         if not squared_norms.sum() <= MAX_NORM**2:
             raise RefusedError("non-finite", f"slice {index} holds NaN or infinity, or its norm exceeds {MAX_NORM:g}")
-        return sketch.tobytes(), squared_norms.tobytes()
+        return sketch.tobytes(), squared_norms.tobytes(), tensor_sketches.tobytes()

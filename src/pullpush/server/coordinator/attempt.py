@@ -64,6 +64,7 @@ class Attempt:
             worker_count=config.worker_count,
             sketches=np.stack([member.sketch for member in members]),
             squared_norms=np.stack([member.squared_norms for member in members]),
+            tensor_sketches=np.stack([member.tensor_sketches for member in members]),
             shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
@@ -75,7 +76,7 @@ class Attempt:
         self._rule_state_bytes = self.rule_result.state.tobytes()
         self._coefficients = slicing.outer_optimizer.compute_coefficients(
             slicing.manifest.get_algorithm(config), pace.schedule_round, config.run.rounds
-        )
+        ).damp_rate(self.rule_result.rate_factor)
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:

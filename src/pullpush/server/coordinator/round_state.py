@@ -7,8 +7,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.rules import create_rule
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader, Placement, Receipt, Refusal
 from pullpush.storage.model_state import Slicing
@@ -32,6 +33,7 @@ class Contribution:
     """Aggregator and token, by slice."""
     sketch: Doubles
     squared_norms: Doubles
+    tensor_sketches: Floats
     delivered_at: float
 
 
@@ -206,10 +208,15 @@ class RoundState:
             return
         sketch = np.zeros(self._sketch_size)
         squared_norms = np.zeros(self._slicing.layout.block_tensors[-1] + 1)
+        tensor_sketches = np.zeros((len(squared_norms), TENSOR_SKETCH_SIZE), np.float32)
         for index in self._slicing.parameter_indices:
             receipt = receipts[index]
+            tensors = self._slicing.get_tensor_range(index)
             sketch += np.frombuffer(receipt.sketch, np.float32)
-            squared_norms[self._slicing.get_tensor_range(index)] += np.frombuffer(receipt.squared_norms)
+            squared_norms[tensors] += np.frombuffer(receipt.squared_norms)
+            tensor_sketches[tensors] += np.frombuffer(receipt.tensor_sketches, (np.float32, TENSOR_SKETCH_SIZE))
         locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
         delivered_at = previous.delivered_at if previous else now
-        self.contributions[worker] = Contribution(receipts[0].header, locations, sketch, squared_norms, delivered_at)
+        self.contributions[worker] = Contribution(
+            receipts[0].header, locations, sketch, squared_norms, tensor_sketches, delivered_at
+        )

@@ -1,0 +1,56 @@
+"""Lowers the outer rate while the outer step oscillates. See journal/accuracy-1-outer-oscillation.md.
+
+In a stable run, the aggregate consists of the workers' averaged noise and of progress. In an oscillating run it far
+exceeds that noise, and either reverses the previous aggregate or does not continue the recent ones.
+"""
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.rules.filter_state import FilterState
+
+MIN_RATE_FACTOR = 0.2
+REVERSAL_LIMITS = (0.003, 0.08)
+"""Of the reversal, in units of the squared spread and of the aggregate's squared norm. The larger limit applies."""
+REVERSING_EXCESS_LIMIT = 0.15
+"""A reversal counts only if the excess is above this multiple of the noise, since a stable run reverses noise too."""
+EXCESS_LIMITS = (0.025, 1.0)
+"""Of the excess without progress, in units of the squared spread and of the noise. The larger limit applies."""
+MIN_PROGRESS_COSINE = 0.1
+_AVERAGING_RATE = 0.2
+_DECREASE_RATE = 0.05
+_RECOVERY_RATE = 0.001
+_MAX_RATIO = 5.0  # bounds the influence of one round, and of one worker
+
+
+def compute_rate_factor(
+    state: FilterState, sketches: Doubles, aggregate: Doubles, shares: Doubles, spread: float
+) -> float:
+    """Returns the factor on this round's outer rate, and advances `state.damping_row`.
+
+    That row holds the previous aggregate, three moving averages and the logarithm of the factor.
+    """
+    previous_aggregate, averages, log_factor = np.split(state.damping_row, [-4, -1])
+    squared_norm = float(aggregate @ aggregate)
+    distances = np.minimum(np.linalg.norm(sketches - aggregate, axis=1), _MAX_RATIO * spread)
+    noise = max(float(shares**2 @ distances**2), 1e-100)
+    excess = squared_norm - noise
+    # The median keeps a minority of the updates from setting the reversal.
+    reversal = -np.median(sketches @ previous_aggregate)
+    reversal_limit = max(REVERSAL_LIMITS[0] * spread**2, REVERSAL_LIMITS[1] * squared_norm, 1e-100)
+    displacement = state.get_displacements()[-1].astype(np.float64)
+    values = [
+        min(reversal / reversal_limit, excess / (REVERSING_EXCESS_LIMIT * noise)),
+        excess / max(EXCESS_LIMITS[0] * spread**2, EXCESS_LIMITS[1] * noise),
+        aggregate @ displacement / (np.sqrt(squared_norm) * np.linalg.norm(displacement) + 1e-100),
+    ]
+    if previous_aggregate.any():
+        averages += _AVERAGING_RATE * (np.clip(values, -_MAX_RATIO, _MAX_RATIO) - averages)
+    previous_aggregate[:] = aggregate
+
+    reversal_ratio, excess_ratio, progress_cosine = averages
+    ratio = max(reversal_ratio, excess_ratio if progress_cosine < MIN_PROGRESS_COSINE else 0)
+    change = _DECREASE_RATE * (1 - ratio) if ratio > 1 else _RECOVERY_RATE
+    log_factor[:] = np.clip(log_factor + change, np.log(MIN_RATE_FACTOR), 0)
+    # Rounding keeps the committed rate the same under every math library.
+    return round(float(np.exp(float(log_factor[0]))), 3)

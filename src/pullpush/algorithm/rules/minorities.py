@@ -1,0 +1,60 @@
+"""Finds the workers that share a large bias with f others. See journal/accuracy-5-exclusive-classes.md.
+
+The group filter's limits come from the median group. If most workers are alike, the holders of a class that the others
+lack exceed them severalfold. Any f + 1 workers include an honest one, so a bias that each of them has is honest.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from pullpush.algorithm.kernels import Floats
+
+MIN_BIAS = 1.3
+"""Of each member's projection on the members' common direction, in units of the median row's norm."""
+MAX_RESIDUAL = 1.25
+"""Of the rest of each member's row, in the same units."""
+MIN_COSINE = 0.85
+"""Of each member with the common direction."""
+UNRELATED_COSINE = 0.75
+MAX_BIAS_RATIO = 2.5
+"""Of the largest member's projection to the smallest."""
+MAX_COMPONENT = 6.0
+"""Of a residual along a displacement of the model, in multiples of the median row's component."""
+
+
+def find_minorities(rows: Floats, displacement_directions: Floats, group_size: int) -> NDArray[np.bool_]:
+    """Returns whether each row has a large bias, and differs from `group_size` other rows only by typical noise."""
+    is_minority = np.zeros(len(rows), np.bool_)
+    norms = np.linalg.norm(rows, axis=1)
+    if not norms.any():
+        return is_minority
+    median_norm = np.median(norms[norms > 0])
+    candidates = np.flatnonzero(norms > MIN_BIAS * median_norm)
+    if len(candidates) <= group_size:
+        return is_minority
+    components = rows @ displacement_directions.T
+    # Centering removes the component that a shift adds to every other row, which would raise the shift's own limit.
+    centered = components[norms > 0] - np.median(components[norms > 0], axis=0)
+    typical_components = np.maximum(np.median(np.abs(centered), axis=0), median_norm / rows.shape[1] ** 0.5)
+
+    # Each candidate forms a group with the candidates that are most similar to it. Arrays are [group, member].
+    units = rows[candidates] / norms[candidates, None]
+    members = np.argsort(-units @ units.T, axis=1, kind="stable")[:, : group_size + 1]
+    is_member = np.zeros((len(candidates), len(candidates)), np.float32)
+    np.put_along_axis(is_member, members, 1, axis=1)
+    directions = is_member @ units
+    directions /= np.maximum(np.linalg.norm(directions, axis=1, keepdims=True), 1e-6)
+    cosines = np.take_along_axis(directions @ units.T, members, axis=1)
+    # In a fleet with many unrelated outliers the group filter's limits are wide, and attackers could copy an outlier.
+    if np.count_nonzero(cosines.min(axis=1) < UNRELATED_COSINE) > group_size:
+        return is_minority
+    biases = cosines * norms[candidates[members]]
+    residuals = np.sqrt(np.maximum(1 - cosines**2, 0)) * norms[candidates[members]]
+    bias_components = biases[:, :, None] * (directions @ displacement_directions.T)[:, None]
+    is_minority[candidates] = (
+        (cosines.min(axis=1) > MIN_COSINE)
+        & (biases.min(axis=1) > np.maximum(MIN_BIAS * median_norm, biases.max(axis=1) / MAX_BIAS_RATIO))
+        & (residuals.max(axis=1) < MAX_RESIDUAL * median_norm)
+        & (np.abs(components[candidates[members]] - bias_components) < MAX_COMPONENT * typical_components).all((1, 2))
+    )
+    return is_minority

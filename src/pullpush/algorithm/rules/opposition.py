@@ -1,0 +1,44 @@
+"""Removes the trust of workers whose updates persistently oppose the others'.
+
+A reversed update has an honest update's norm, and a bias of an honest size. But an honest update has a positive cosine
+with the sum of the others on average, and a reversed one a negative cosine. See journal/accuracy-4-reversed-updates.md.
+"""
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+
+AGREEMENT_DECAY = 0.98
+TRUST_RANGE = (-0.5, -0.2)
+"""The agreements at which trust is 0 and 1, as multiples of the median worker's."""
+RECOVERY_RANGE = (-0.1, 0.2)
+"""The same for trust that was lost before."""
+MIN_SIGNAL_RATIO = 0.6
+"""Trust changes only while all but 2f workers reach this multiple of the median agreement. As the learning rate
+vanishes, honest updates stop agreeing."""
+_SUPPORT_FACTOR = 2.0
+_MIN_TRUST = 1e-3
+
+
+def filter_opposition(rows: Floats, workers: Indices, sketches: Doubles, group_size: int) -> Doubles:
+    """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `rows`.
+
+    `rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
+    """
+    directions = sketches / (np.linalg.norm(sketches, axis=1, keepdims=True) + 1e-100)
+    weighted = (1 - rows[workers, 1:]) * directions
+    agreements = (directions * (weighted.sum(axis=0) - weighted)).sum(axis=1)
+    # Each round counts equally, so that the large agreement of the first rounds excuses nothing later.
+    rows[workers, 0] = AGREEMENT_DECAY * rows[workers, 0] + agreements / max(np.median(np.abs(agreements)), 1e-6)
+    sums = rows[workers, 0].astype(np.float64)
+    ascending = np.sort(sums)
+    median = np.median(sums)
+    if median > 0 and ascending[min(2 * group_size, len(sums) // 2)] > MIN_SIGNAL_RATIO * median:
+        # One of the group_size + 1 lowest is honest, so a minority that is larger than a group keeps its trust.
+        support = _SUPPORT_FACTOR * min(ascending[group_size], 0)
+        min_losses = np.interp((sums - support) / median, TRUST_RANGE, [1, 0])
+        max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
+        rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
+    trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)
+    trust[np.argsort(trust, kind="stable")[group_size:]] = 1
+    return trust

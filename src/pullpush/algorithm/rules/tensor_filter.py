@@ -1,0 +1,69 @@
+"""Limits each worker's persistent deviation in each tensor. See journal/accuracy-2-small-tensors.md.
+
+The group filter measures whole updates, so it cannot see a tensor that has a small share of their norm.
+"""
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
+
+TENSOR_SUM_DECAY = 0.99
+TENSOR_SUM_FACTOR = 1.1
+"""Limit of the norm of a worker's deviation sum in one tensor, as a multiple of the (f + 1)-th largest."""
+VISIBLE_SHARE = 0.18
+"""Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
+A tight limit on large tensors would lose rare classes."""
+_PENALTY_EXPONENT = 3
+_MIN_TRUST = 1e-6
+
+
+def _compute_norms(sketches: Floats) -> Doubles:
+    norms: Doubles = np.sqrt(np.einsum("ijk,ijk->ij", sketches, sketches, dtype=np.float64))
+    return norms
+
+
+def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) -> tuple[Floats, Doubles]:
+    """Returns each sketch minus its expected value, in units of each tensor's scale, and those scales."""
+    center = compute_trimmed_mean(sketches.reshape(len(sketches), -1), group_size).reshape(sketches.shape[1:])
+    deviations = sketches - coverage.astype(np.float32)[:, None, None] * center
+    # The lower bound keeps rounding errors among identical updates from counting as deviations.
+    sizes = np.maximum(_compute_norms(deviations), 1e-4 * _compute_norms(sketches))
+    scales = np.maximum(np.sort(sizes, axis=0)[-group_size - 1], 1e-30)
+    return deviations / np.maximum(scales, 0.01 * sizes).astype(np.float32)[:, :, None], scales
+
+
+def _compute_max_fractions(sums: Floats, steps: Floats, limits: Doubles) -> Doubles:
+    """Returns the largest fraction of each step that leaves the norm of its sum within the limit, or no larger."""
+    products = np.einsum("ijk,ijk->ij", sums, steps, dtype=np.float64)
+    squared_norms = _compute_norms(steps) ** 2
+    slack = np.maximum(limits**2 - _compute_norms(sums) ** 2, 0)
+    roots = np.sqrt(products**2 + squared_norms * slack) - products
+    fractions: Doubles = np.divide(roots, squared_norms, out=np.ones_like(roots), where=roots < squared_norms)
+    return fractions
+
+
+def filter_tensors(
+    sums: Floats, workers: Indices, sketches: Floats, coverage: Doubles, trust: Doubles, group_size: int
+) -> Doubles:
+    """Returns a factor on `trust` by [contribution, tensor], and adds the admitted deviations to `sums[worker]`.
+
+    `sketches[contribution, tensor]` are those of the clipped updates. `coverage` is the part of the mean update that
+    each contribution is expected to contain.
+    """
+    deviations, scales = _compute_deviations(sketches, coverage, group_size)
+    sum_indices = np.arange(len(scales)) * sums.shape[1] // len(scales)
+    if sums.shape[1] < len(scales):
+        deviations = np.add.reduceat(deviations, np.unique(sum_indices, return_index=True)[1], axis=1)
+    deviations *= trust.astype(np.float32)[:, None, None]
+    sums *= TENSOR_SUM_DECAY
+    # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
+    norms = _compute_norms(sums)
+    norms[workers] = _compute_norms(sums[workers] + deviations)
+    squared_shares = np.bincount(sum_indices, scales**2) / (scales @ scales)
+    limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
+    limits *= np.maximum(TENSOR_SUM_FACTOR, squared_shares / VISIBLE_SHARE**2)
+    fractions = _compute_max_fractions(sums[workers], deviations, limits)
+    sums[workers] += fractions.astype(np.float32)[:, :, None] * deviations
+    factors: Doubles = np.maximum(fractions[:, sum_indices] ** _PENALTY_EXPONENT, _MIN_TRUST)
+    return factors

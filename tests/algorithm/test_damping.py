@@ -1,0 +1,37 @@
+import numpy as np
+import pytest
+
+from pullpush.algorithm.outer.interface import OuterCoefficients
+from tests.algorithm.sketch_fleet import Fleet
+
+
+def train_quadratic(rule, contractions):
+    """The local steps cover `contractions` of the way to zero. Returns the model's norm and the rate factor."""
+    fleet = Fleet(20, rule)
+    model = 10 * fleet.draw_sketches(1)[0]
+    velocity = np.zeros_like(model)
+    for _ in range(150):
+        updates = fleet.draw_sketches() - contractions * model
+        result = fleet.compute_weights(updates)
+        rate, momentum = OuterCoefficients(1.3, 0.9).damp_rate(result.rate_factor)
+        aggregate = result.weights[:, 0] @ updates
+        velocity = momentum * velocity + aggregate
+        model += rate * (aggregate + momentum * velocity)
+    return np.linalg.norm(model), result.rate_factor
+
+
+@pytest.mark.parametrize("rule", ["spectral", "mean", "median"])
+def test_outer_step_beyond_the_stability_limit_is_damped(rule):
+    norm, rate_factor = train_quadratic(rule, np.r_[np.full(24, 1.3), np.full(1000, 0.02)])
+    assert norm < 5 and rate_factor < 0.8
+
+
+def test_stable_outer_step_keeps_its_rate():
+    assert train_quadratic("spectral", np.r_[np.full(24, 0.5), np.full(1000, 0.002)])[1] == 1
+
+
+@pytest.mark.parametrize(
+    ("rate", "momentum", "expected"), [(1, 0, 1), (0.5, 0, 0.5), (1.3, 0.5, 0.5), (1.3, 0.9, 0.26)]
+)
+def test_damping_stops_at_the_gain_of_a_plain_average(rate, momentum, expected):
+    assert OuterCoefficients(rate, momentum).damp_rate(0.2) == pytest.approx((expected, momentum))
