@@ -36,9 +36,9 @@ def skip_fencing(name):
     async def confirm_lease(*arguments):
         return True
 
-    async def post_without_fence(self, path, body):
+    async def post_without_fence(self, path, body, *arguments):
         is_commit = "failure" in body
-        return await post(self, path, body | {"compare": []} if is_commit else body)
+        return await post(self, path, body | {"compare": []} if is_commit else body, *arguments)
 
     async def overwrite_record(self, target):
         if 0 < target.round <= self.head_round:

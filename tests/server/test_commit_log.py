@@ -16,6 +16,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.records import Commit, Record, SealedContribution
 from pullpush.server.commit_log import etcd as etcd_log
 from pullpush.server.commit_log import sqlite as sqlite_log
+from pullpush.server.commit_log.etcd_keys import encode_base64
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 from tests.cli.commands import wait_until
@@ -128,6 +129,9 @@ def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_clust
 
     asyncio.run(write_head())
     wait_until(lambda: value in path.read_bytes())
+    # etcd serves a value from a buffer until its transaction is fsynced, which a later transaction proves.
+    EtcdGateway(config).call(config.servers["etcd-0"], "kv/put", {"key": encode_base64("later-transaction")})
+    wait_until(lambda: b"later-transaction" in path.read_bytes())
     with path.open("r+b") as file:  # The member has the file mapped, so it sees the change.
         content = file.read()
         for match in re.finditer(re.escape(value), content):

@@ -26,13 +26,17 @@ def plan_servers(
     """Returns an aggregator per listed host and three replicas, spread over sites and then over hosts.
 
     With etcd there are also three members and three coordinators; without it, one coordinator.
+    Two hosts get two replicas, since a host with two of three could confirm a round alone.
     """
     columns = [[(site, host) for host in hosts] for site, hosts in site_hosts.items()]
     locations = [location for row in itertools.zip_longest(*columns) for location in row if location]
+    host_sites = {host: site for site, host in reversed(locations)}
+    distinct_locations = [(host_sites[host], host) for host in dict.fromkeys(host for _, host in locations)]
+    is_single_host = len(distinct_locations) == 1
     counts: dict[Role, int] = {
         "coordinator": REPLICA_COUNT if use_etcd else 1,
         "aggregator": len(locations),
-        "replica": REPLICA_COUNT,
+        "replica": REPLICA_COUNT if is_single_host else min(REPLICA_COUNT, len(distinct_locations)),
         "etcd": REPLICA_COUNT if use_etcd else 0,
     }
     return tuple(
@@ -45,7 +49,9 @@ def plan_servers(
             peer_port=allocate_port(host) if role == "etcd" else None,
         )
         for role, count in counts.items()
-        for index, (site, host) in zip(range(count), itertools.cycle(locations))
+        for index, (site, host) in zip(
+            range(count), itertools.cycle(locations if role == "aggregator" or is_single_host else distinct_locations)
+        )
     )
 
 

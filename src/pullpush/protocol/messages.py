@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 
@@ -163,6 +164,13 @@ class Introduction(Struct, frozen=True):
     replicas: tuple[ServerSpec, ...]
 
 
+class CommitRequest(Struct, frozen=True):
+    """A record, and the commit log that decided it."""
+
+    record: Record
+    log_id: LogId
+
+
 class ReplicaStatus(Struct, frozen=True):
     """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
 
@@ -189,6 +197,8 @@ class ReplicaStatus(Struct, frozen=True):
     """The coordinators, replicas and etcd members of its cluster file."""
     unlisted_replicas: tuple[ServerSpec, ...] = ()
     """The run's replicas that its cluster file lacks, and that a peer has introduced."""
+    log_id: LogId = NO_LOG_ID
+    """The only commit log that it reads, and takes records from."""
 
     @property
     def head_round(self) -> int:

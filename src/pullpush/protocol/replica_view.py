@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
@@ -148,6 +149,11 @@ class ReplicaView:
     def is_resumed(self) -> bool:
         """Whether the operator has told a majority of the replicas to go on without the others."""
         return self.has_majority(lambda status: status.is_resumed)
+
+    @property
+    def log_id(self) -> LogId:
+        """The newest commit log that some replica has adopted."""
+        return max((status.log_id for status in self.statuses.values()), default=NO_LOG_ID)
 
     @property
     def revoked(self) -> frozenset[int]:

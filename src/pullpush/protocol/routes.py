@@ -5,8 +5,10 @@ from typing import Generic, TypeVar, get_args
 
 import msgspec
 
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import (
     Announcement,
+    CommitRequest,
     Introduction,
     JoinReply,
     PrepareReply,
@@ -81,7 +83,8 @@ CACHED_SNAPSHOT = Route("snapshot", _WORKER)
 # Replicas
 INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
-COMMIT = MessageRoute[Record, bool]("commit", _COORDINATOR)
+COMMIT = MessageRoute[CommitRequest, bool]("commit", _COORDINATOR)
+ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
 ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)

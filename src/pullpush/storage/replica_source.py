@@ -15,6 +15,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, start_task, try_each
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import compute_hash
 from pullpush.protocol import routes
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
@@ -143,6 +144,10 @@ class ReplicaSource(Source):
     async def report_log_outage(self) -> ReplicaView:
         """Makes every replica confirm its next record with the commit log, and returns their statuses from then."""
         return ReplicaView(self._transport.config, await self._call_replicas(routes.LOG_OUTAGE, None))
+
+    async def send_log_id(self, log_id: LogId) -> None:
+        """Asks every replica to adopt the commit log `log_id`. Their statuses show which of them did."""
+        await self._call_replicas(routes.ADOPT_LOG, log_id)
 
     async def _call_replicas(
         self,

@@ -110,7 +110,16 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
             findings.append(Finding("warning", "placement", message))
     for role in ("replica", "etcd"):
         hosts = Counter(server.host for server in config.get_servers(role))
-        if hosts and hosts.total() % 2 == 0:
+        if role == "replica" and len(hosts) > 1:
+            [(host, count)] = hosts.most_common(1)
+            if 2 * count > hosts.total():
+                message = (
+                    f"host {host} has {count} of {hosts.total()} replicas, so losing its disks can lose committed "
+                    "rounds; add a replica on another host"
+                )
+                findings.append(Finding("error", "placement", message))
+                continue
+        if hosts and hosts.total() % 2 == 0 and not (role == "replica" and len(hosts) == 2):
             message = f"{hosts.total()} {role} servers tolerate no more failures than {hosts.total() - 1}"
             findings.append(Finding("warning", "placement", message))
         for host in (host for host, count in hosts.items() if 2 * count >= hosts.total()):

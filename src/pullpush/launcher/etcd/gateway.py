@@ -2,19 +2,27 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import UnavailableError
+from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
+from pullpush.server.commit_log.etcd_keys import LOG_ID_KEY, decode_log_id
 from pullpush.transport.credentials import ETCD_CLIENT, Identity, create_tls_context
 from pullpush.transport.etcd_client import EtcdClient
 
 TIMEOUT_SECONDS = 3.0
 
 _Result = TypeVar("_Result")
+
+
+class ClusterIdentity(NamedTuple):
+    """The cluster in which a member has a quorum."""
+
+    cluster_id: str
+    registered_id: LogId
 
 
 class EtcdGateway:
@@ -43,10 +51,22 @@ class EtcdGateway:
             return True
         return False
 
-    def find_quorum_member(self, members: Sequence[ServerSpec]) -> ServerSpec | None:
-        """Queries all members concurrently, and returns the first voter with a quorum."""
+    def read_cluster_identity(self, member: ServerSpec) -> ClusterIdentity | None:
+        """Returns None unless `member` is a voter with a quorum and an intact log id."""
+        with contextlib.suppress(UnavailableError, IntegrityError):
+            reply = self.call(member, "kv/range", {"key": LOG_ID_KEY})
+            return ClusterIdentity(reply["header"]["cluster_id"], decode_log_id(reply))
+        return None
+
+    def find_quorum_member(self, members: Sequence[ServerSpec], newest_id: LogId = NO_LOG_ID) -> ServerSpec | None:
+        """Returns a voter with a quorum: preferably in the cluster of `newest_id`, never in one that it supersedes."""
         with ThreadPoolExecutor() as pool:
-            return next(itertools.compress(members, pool.map(self.is_voting, members)), None)
+            cluster_ids = {
+                member: identity.cluster_id
+                for member, identity in zip(members, pool.map(self.read_cluster_identity, members), strict=True)
+                if identity and not newest_id.supersedes(identity.registered_id)
+            }
+        return min(cluster_ids, key=lambda member: cluster_ids[member] != newest_id.cluster_id, default=None)
 
     def _run_request(self, request: Callable[[EtcdClient], Awaitable[_Result]]) -> _Result:
         async def send_request() -> _Result:

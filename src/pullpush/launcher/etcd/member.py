@@ -36,6 +36,7 @@ from pullpush.launcher.etcd.monitor import (
     QUORUM_TIMEOUT_SECONDS,
     START_SKEW_SECONDS,
     EtcdMonitor,
+    find_quorum_peer,
     list_peers,
 )
 from pullpush.launcher.etcd.rendezvous import (
@@ -184,7 +185,7 @@ class EtcdMember:
         return None
 
     def _find_quorum_peer(self) -> ServerSpec | None:
-        return self._gateway.find_quorum_member(list_peers(self.config, self.spec))
+        return find_quorum_peer(self.config, self.spec, self._gateway)
 
     def _propose_start(self) -> None:
         """Tells every member to start. Raises UnavailableError, naming a server, if that is not safe yet."""

@@ -12,6 +12,7 @@ from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.rendezvous import read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
 from pullpush.logs import log_event
+from pullpush.protocol.log_id import LogId
 
 POLL_SECONDS = 0.1
 HEALTHY_POLL_SECONDS = 2.0
@@ -23,6 +24,18 @@ START_SKEW_SECONDS = 2.0
 def list_peers(config: Config, member: ServerSpec) -> list[ServerSpec]:
     """Returns the etcd members other than `member`."""
     return [peer for peer in config.get_servers("etcd") if peer.name != member.name]
+
+
+def find_quorum_peer(config: Config, member: ServerSpec, gateway: EtcdGateway) -> ServerSpec | None:
+    """Returns another member with a quorum, unless the replicas know that its cluster was replaced."""
+    peers = list_peers(config, member)
+    if not (peer := gateway.find_quorum_member(peers)):
+        return None
+    newest_id = read_replica_view(config, member, is_outage=False).log_id
+    identity = gateway.read_cluster_identity(peer)
+    if identity and identity.cluster_id == newest_id.cluster_id:
+        return peer
+    return gateway.find_quorum_member(peers, newest_id)
 
 
 class EtcdMonitor:
@@ -48,11 +61,13 @@ class EtcdMonitor:
         while process.poll() is None:
             if self._directory.reset_path.exists():
                 return "`pullpush reset-etcd` was run"
+            with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
+                self._config = Config.load(self._config.path)
             is_voting = self._gateway.is_voting(self._member)
             with contextlib.suppress(UnavailableError):  # Among others, etcd refuses to promote a learner that lags.
                 if is_voting:
                     self._record_vote()
-                elif reason := self._find_stop_reason():
+                if reason := self._check_voter() if is_voting else self._find_stop_reason():
                     return reason
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(HEALTHY_POLL_SECONDS if is_voting else POLL_SECONDS)
@@ -68,12 +83,30 @@ class EtcdMonitor:
             if voter_count // 2 + 1 >= self._config.get_required_count("etcd"):
                 self._directory.clear_provisional()
 
+    def _check_voter(self) -> str | None:
+        """Returns why etcd must be stopped although it has a quorum."""
+        view = read_replica_view(self._config, self._member, is_outage=False)
+        if self._is_replaced(view.log_id):
+            self._directory.mark_provisional()
+            return "the replicas have adopted another etcd cluster"
+        return None
+
+    def _is_replaced(self, newest_id: LogId) -> bool:
+        """An unregistered cluster awaits its first leader, unless the registered one has regained its quorum."""
+        identity = self._gateway.read_cluster_identity(self._member)
+        if identity is None or newest_id.cluster_id in ("", identity.cluster_id):
+            return False
+        if newest_id.supersedes(identity.registered_id):
+            return True
+        peer = self._gateway.find_quorum_member(list_peers(self._config, self._member), newest_id)
+        return peer is not None and self._gateway.read_cluster_identity(peer) == (newest_id.cluster_id, newest_id)
+
     def _find_stop_reason(self) -> str | None:
-        with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
-            self._config = Config.load(self._config.path)
-        if peer := self._gateway.find_quorum_member(list_peers(self._config, self._member)):
+        if peer := find_quorum_peer(self._config, self._member, self._gateway):
             self._stalled_at = None
-            return None if self._follow_quorum(peer) else f"it is not in the cluster in which {peer.name} has a quorum"
+            if self._follow_quorum(peer) or self._gateway.is_voting(self._member):  # A voter obeys only the replicas.
+                return None
+            return f"it is not in the cluster in which {peer.name} has a quorum"
         if self._is_rendezvous_due():
             return "the members have no quorum, and restart together"
         return None

@@ -53,13 +53,19 @@ def is_resumed(view: ReplicaView) -> bool:
     return view.has_majority(lambda status: status.is_resumed)
 
 
-def read_replica_view(config: Config, member: ServerSpec) -> ReplicaView:
-    """Returns the statuses of the replicas that answer `member`, and tells them that the log may be rolled back."""
+def read_replica_view(config: Config, member: ServerSpec, *, is_outage: bool = True) -> ReplicaView:
+    """Returns the statuses of the replicas that answer `member`.
+
+    With `is_outage`, tells them that the log may be rolled back. Without it, waits only for a ready majority.
+    """
 
     async def read_view() -> ReplicaView:
         transport = Transport(config, get_replica_client_identity(config, member))
         try:
-            return await ReplicaSource(transport, member.site).report_log_outage()
+            source = ReplicaSource(transport, member.site)
+            if is_outage:
+                return await source.report_log_outage()
+            return await source.read_view(is_enough=ReplicaView.has_majority)
         finally:
             await transport.close()
 

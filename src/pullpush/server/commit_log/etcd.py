@@ -2,15 +2,33 @@
 
 import asyncio
 import itertools
-from base64 import b64decode, b64encode
-from collections.abc import Set
+from base64 import b64decode
+from collections.abc import Callable, Set
 from typing import Any
 
 from pullpush.concurrency import start_task
 from pullpush.config import ServerSpec
 from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.records import Record
-from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog, decode_head, encode_head, get_head_id
+from pullpush.server.commit_log.etcd_keys import (
+    HEAD_ID_KEY,
+    HEAD_KEY,
+    LEADER_KEY,
+    LOG_ID_KEY,
+    REVOKED_PREFIX,
+    decode_log_id,
+    encode_base64,
+    encode_log_id,
+)
+from pullpush.server.commit_log.interface import (
+    LEASE_SECONDS,
+    CommitLog,
+    DeposedError,
+    decode_head,
+    encode_head,
+    get_head_id,
+)
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import ETCD_CLIENT, create_tls_context
 from pullpush.transport.etcd_client import EtcdClient
@@ -18,15 +36,7 @@ from pullpush.transport.etcd_client import EtcdClient
 _HEDGE_SECONDS = 0.4
 _MAX_ATTEMPT_COUNT = 8
 
-
-def _encode_base64(value: str | bytes) -> str:
-    return b64encode(value.encode() if isinstance(value, str) else value).decode()
-
-
-_LEADER_KEY = _encode_base64("/pullpush/leader")
-_HEAD_KEY = _encode_base64("/pullpush/head")
-_HEAD_ID_KEY = _encode_base64("/pullpush/head-id")
-_REVOKED_PREFIX = "/pullpush/revoked/"
+_ReplyCheck = Callable[[dict[str, Any]], object]
 
 
 def _compare_revision(key: str, revision: int) -> dict[str, Any]:
@@ -47,12 +57,19 @@ class EtcdLog(CommitLog):
         self._damaged_name = ""
         self._lease_id = ""
 
-    async def _post_to_member(self, member: ServerSpec, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    async def _post_to_member(
+        self, member: ServerSpec, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None
+    ) -> dict[str, Any]:
         reply = await self._client.call(member, path, body)
+        cluster_id = reply.get("result", reply)["header"]["cluster_id"]
+        if self.cluster_id not in ("", cluster_id):
+            raise UnavailableError(f"{member.name} is in etcd cluster {cluster_id}, expected {self.cluster_id}")
+        if check_reply:
+            check_reply(reply)
         self._preferred_name = member.name
         return reply | {"member": member.name}
 
-    async def _post(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    async def _post(self, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None) -> dict[str, Any]:
         """Repeats a slow request on the next member, since etcd holds one for 7 s across an election.
 
         Every request here is a read, idempotent, or a compare-and-swap, so repeats are safe.
@@ -69,7 +86,7 @@ class EtcdLog(CommitLog):
         cause = "no reply"
         try:
             for member in itertools.islice(itertools.cycle(members), _MAX_ATTEMPT_COUNT):
-                pending.add(start_task(self._post_to_member(member, path, body)))
+                pending.add(start_task(self._post_to_member(member, path, body, check_reply)))
                 done, pending = await asyncio.wait(pending, timeout=_HEDGE_SECONDS, return_when="FIRST_COMPLETED")
                 for task in done:
                     if task.exception() is None:
@@ -78,24 +95,55 @@ class EtcdLog(CommitLog):
             if pending:
                 done, pending = await asyncio.wait(pending, timeout=LEASE_SECONDS, return_when="FIRST_COMPLETED")
                 for task in done:
-                    return task.result()
+                    if task.exception() is None:
+                        return task.result()
         finally:
             for task in pending:
                 task.cancel()
         raise UnavailableError(f"etcd has no reachable majority ({cause})")
 
     async def _read_leader(self) -> dict[str, str]:
-        entry: dict[str, str] = (await self._post("kv/range", {"key": _LEADER_KEY})).get("kvs", [{}])[0]
+        entry: dict[str, str] = (await self._post("kv/range", {"key": LEADER_KEY})).get("kvs", [{}])[0]
         return entry
 
+    def _compare_leader(self, epoch: int) -> list[dict[str, Any]]:
+        """Revisions repeat in another cluster, which may receive a request before its reply shows that."""
+        return [_compare_revision(LEADER_KEY, epoch), {"key": LEADER_KEY, "target": "LEASE", "lease": self._lease_id}]
+
+    async def _select_cluster(self) -> None:
+        def check_current(reply: dict[str, Any]) -> None:
+            if self.newest_id.supersedes(decode_log_id(reply)):
+                raise UnavailableError("the members that answer are in a cluster that was replaced")
+
+        self.cluster_id = ""
+        reply = await self._post("kv/range", {"key": LOG_ID_KEY}, check_current)
+        self.cluster_id = reply["header"]["cluster_id"]
+        self.registered_id = decode_log_id(reply)
+
+    async def read_id(self) -> LogId:
+        return decode_log_id(await self._post("kv/range", {"key": LOG_ID_KEY}, decode_log_id))
+
+    async def has_every_member(self) -> bool:
+        entries = (await self._post("cluster/member/list", {}))["members"]
+        voter_names = {entry.get("name") for entry in entries if not entry.get("isLearner")}
+        return all(member.name in voter_names for member in self._transport.config.get_servers("etcd"))
+
+    async def register_id(self, epoch: int, log_id: LogId) -> None:
+        put = {"request_put": {"key": LOG_ID_KEY, "value": encode_log_id(log_id)}}
+        reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
+        if not reply.get("succeeded"):
+            raise DeposedError(f"the commit log refused its id from epoch {epoch}")
+        await super().register_id(epoch, log_id)
+
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
+        await self._select_cluster()
         entry = await self._read_leader()
-        if entry and entry["value"] not in map(_encode_base64, (name, *lost)):
+        if entry and entry["value"] not in map(encode_base64, (name, *lost)):
             return None
         self._lease_id = (await self._post("lease/grant", {"TTL": LEASE_SECONDS}))["ID"]
         transaction = {
-            "compare": [_compare_revision(_LEADER_KEY, int(entry.get("mod_revision", 0)))],
-            "success": [{"request_put": {"key": _LEADER_KEY, "value": _encode_base64(name), "lease": self._lease_id}}],
+            "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],
+            "success": [{"request_put": {"key": LEADER_KEY, "value": encode_base64(name), "lease": self._lease_id}}],
         }
         reply = await self._post("kv/txn", transaction)
         if not reply.get("succeeded"):
@@ -114,7 +162,7 @@ class EtcdLog(CommitLog):
         return entry.get("mod_revision") == str(epoch) and entry.get("lease") == self._lease_id
 
     async def read_head(self) -> Record | None:
-        reply = await self._post("kv/range", {"key": _HEAD_KEY})
+        reply = await self._post("kv/range", {"key": HEAD_KEY})
         try:
             return decode_head(b64decode(reply["kvs"][0]["value"])) if "kvs" in reply else None
         except IntegrityError as error:
@@ -122,18 +170,18 @@ class EtcdLog(CommitLog):
             raise UnavailableError(f"{self._damaged_name} holds a damaged head ({error}); restart it") from None
 
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
-        head_id = _encode_base64(get_head_id(record))
-        is_expected = {"key": _HEAD_ID_KEY, "target": "VALUE", "value": _encode_base64(get_head_id(expected))}
+        head_id = encode_base64(get_head_id(record))
+        is_expected = {"key": HEAD_ID_KEY, "target": "VALUE", "value": encode_base64(get_head_id(expected))}
         transaction = {
             "compare": [
-                _compare_revision(_LEADER_KEY, epoch),
-                is_expected if expected else _compare_revision(_HEAD_ID_KEY, 0),
+                *self._compare_leader(epoch),
+                is_expected if expected else _compare_revision(HEAD_ID_KEY, 0),
             ],
             "success": [
-                {"request_put": {"key": _HEAD_ID_KEY, "value": head_id}},
-                {"request_put": {"key": _HEAD_KEY, "value": _encode_base64(encode_head(record))}},
+                {"request_put": {"key": HEAD_ID_KEY, "value": head_id}},
+                {"request_put": {"key": HEAD_KEY, "value": encode_base64(encode_head(record))}},
             ],
-            "failure": [{"request_range": {"key": _HEAD_ID_KEY}}],
+            "failure": [{"request_range": {"key": HEAD_ID_KEY}}],
         }
         reply = await self._post("kv/txn", transaction)
         if reply.get("succeeded"):
@@ -141,10 +189,10 @@ class EtcdLog(CommitLog):
         return any(entry["value"] == head_id for entry in reply["responses"][0]["response_range"].get("kvs", []))
 
     async def read_revoked(self) -> set[int]:
-        bounds = {"key": _encode_base64(_REVOKED_PREFIX), "range_end": _encode_base64(_REVOKED_PREFIX + "~")}
+        bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
         return {int(b64decode(entry["value"])) for entry in (await self._post("kv/range", bounds)).get("kvs", [])}
 
     async def add_revoked(self, worker: int) -> None:
         await self._post(
-            "kv/put", {"key": _encode_base64(f"{_REVOKED_PREFIX}{worker}"), "value": _encode_base64(str(worker))}
+            "kv/put", {"key": encode_base64(f"{REVOKED_PREFIX}{worker}"), "value": encode_base64(str(worker))}
         )

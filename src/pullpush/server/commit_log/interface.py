@@ -7,6 +7,7 @@ from collections.abc import Set
 import msgspec
 
 from pullpush.errors import ConfigError, IntegrityError, PullPushError
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
@@ -47,6 +48,24 @@ class CommitLog(ABC):
 
     is_witness = False
     """Whether it can lose writes only while every replica holds every exposed round. See `find_missing_proof`."""
+    cluster_id = ""
+    """If set, replies of any other etcd cluster are ignored. `acquire_leadership` sets it."""
+    newest_id = NO_LOG_ID
+    """The newest id that the replicas have reported. `acquire_leadership` skips the clusters that it supersedes."""
+    registered_id = NO_LOG_ID
+    """The log's own id, as of `acquire_leadership` or `register_id`."""
+
+    async def read_id(self) -> LogId:
+        """Returns the id that `register_id` stored, or NO_LOG_ID."""
+        return NO_LOG_ID
+
+    async def has_every_member(self) -> bool:
+        """Returns whether every etcd member of the cluster file votes in this log, so that none serves another."""
+        return True
+
+    async def register_id(self, epoch: int, log_id: LogId) -> None:
+        """Marks the log as adopted by the replicas and holding their head. Raises DeposedError unless `epoch` leads."""
+        self.registered_id = log_id
 
     @abstractmethod
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:

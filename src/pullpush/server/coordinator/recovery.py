@@ -31,6 +31,7 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.interface import CommitLog, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
+from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
 from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.server.coordinator.reconfiguration import find_file_version
 from pullpush.server.coordinator.replica_group import ReplicaGroup
@@ -108,6 +109,8 @@ async def recover_run(
     view, logged, revoked = await asyncio.gather(
         source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked()
     )
+    if not (is_registered := is_log_registered(log, view)):
+        view = await fence_earlier_logs(log, source)
     view = ReplicaView(config, view.statuses, logged)
     head = choose_head(view, logged)
     generation = view.resumption.generation
@@ -118,7 +121,9 @@ async def recover_run(
     elif head != logged:
         _logger.warning("the commit log has another head; restoring round %d from the replicas", head.round)
     if head != logged or head != view.find_majority_head():
-        await commit_record(config, log, replicas, epoch, logged, head)
+        await commit_record(config, log, replicas, epoch, logged, head, view.log_id)
+    if not is_registered:  # Only now does the log hold every exposed round, as a witness must.
+        await log.register_id(epoch, view.log_id)
     source.head = head
     for name in view.replica_sets.names - view.ready.keys():
         source.record_failure(name)

@@ -75,6 +75,7 @@ class Coordinator(Service):
         while True:
             try:
                 self._replica_view.check_address(self.spec)
+                self._log.newest_id = self._replica_view.log_id
                 epoch = await self._log.acquire_leadership(self.name, self._watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:

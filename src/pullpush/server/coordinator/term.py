@@ -49,6 +49,8 @@ class Term:
         """Returns whether a replica's head is one that this term has passed or is committing."""
         if not self.run.resumption.knows_generation(status.resumption.generation):
             return False  # The operator may have given up this term's rounds.
+        if status.log_id > self.log.registered_id:
+            return False
         if status.head is None or status.head.position < self.run.head.position:
             return True
         return status.head.commit.attempt in (self.run.head.commit.attempt, self.attempt_id)

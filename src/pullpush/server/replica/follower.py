@@ -11,6 +11,7 @@ from typing import NoReturn, TypeVar
 from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
@@ -19,6 +20,7 @@ from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.currency import describe_wait, find_missing_proof
 from pullpush.server.replica.decisions import OperatorDecisions
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
+from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
@@ -47,6 +49,8 @@ class Follower:
         self._peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
         self._introductions = Introductions(service, self.chain, self.decisions)
         self._loaded_at = 0.0
+        self._log_id = read_log_id(self._store.directory) if log.is_witness else NO_LOG_ID
+        log.cluster_id = self._log_id.cluster_id
         self._proven_sets: ReplicaSets | None = None
         self._proposal = MembershipProposal(self._store.directory, service.config)
         self.is_ready = False
@@ -71,6 +75,7 @@ class Follower:
             resumption=self.decisions.resumption,
             held_generations=tuple(hold.generation for hold in self.decisions.holds),
             revoked=self.decisions.revoked,
+            log_id=self._log_id,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
             file_version=file_version,
@@ -122,8 +127,11 @@ class Follower:
             await self.change_chain(chain.load)
             self._loaded_at = time.monotonic()
         self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
-        peers, (logged, logged_revoked) = await asyncio.gather(self._peers.read_view(), self._read_log())
+        log_id = self._log_id
+        peers, (logged, logged_revoked, registered_id) = await asyncio.gather(self._peers.read_view(), self._read_log())
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
+        if self._log.is_witness and view.log_id != log_id:
+            return await self.adopt_log(view.log_id)  # `logged` may be from a cluster that was replaced.
         view.check_history(logged)
         await self._check_standing(view, logged_revoked)
         await self._reach_record(view.newest_head, view)
@@ -136,7 +144,7 @@ class Follower:
         await self._fetch_rule_state(view)
         if self.is_ready:
             return
-        witness_head = logged if self._log.is_witness else None
+        witness_head = logged if registered_id == log_id != NO_LOG_ID else None
         if not self.get_status().is_resumed:
             if missing_proof := find_missing_proof(view, witness_head):
                 raise UnavailableError(missing_proof)
@@ -192,12 +200,14 @@ class Follower:
             "them with `pullpush archive` if you need them, then empty the directory and restart this replica"
         )
 
-    async def _read_log(self) -> tuple[Record | None, set[int]]:
-        """Returns the log's head and revoked workers, or neither if it does not answer."""
+    async def _read_log(self) -> tuple[Record | None, set[int], LogId]:
+        """Returns the log's head, revoked workers and id, or empty values if it does not answer."""
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                return await asyncio.gather(self._log.read_head(), self._log.read_revoked())
-        return None, set()
+                registered_id = await self._log.read_id()  # First, since it certifies only later reads of the head.
+                head, revoked = await asyncio.gather(self._log.read_head(), self._log.read_revoked())
+                return head, revoked, registered_id
+        return None, set(), NO_LOG_ID
 
     async def _reach_record(self, target: Record | None, view: ReplicaView) -> None:
         chain = self.chain
@@ -209,8 +219,13 @@ class Follower:
                 return  # `target` is an orphan.
         # The leader normally delivers a record first, which saves fetching its aggregate across sites.
         await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 if self.is_ready else 0)
+
+        async def advance_to_target() -> None:
+            self.check_log(view.statuses[self._service.name].log_id)
+            await self.advance_chain(target)
+
         try:
-            await self.change_chain(lambda: self.advance_chain(target))
+            await self.change_chain(advance_to_target)
         except (IntegrityError, RefusedError):
             await self._resolve_conflict(target, view)
             raise
@@ -251,6 +266,23 @@ class Follower:
         if self.decisions.is_new(revoked, resumption):
             await self.change_chain(lambda: asyncio.to_thread(self.decisions.merge_decisions, revoked, resumption))
 
+    async def adopt_log(self, log_id: LogId) -> None:
+        """Switches to the commit log `log_id` if it is newer, after any record that is being stored."""
+
+        async def store_log_id() -> None:
+            async with self.chain.lock:
+                if self._log.is_witness and log_id > self._log_id:
+                    await asyncio.to_thread(write_log_id, self._store.directory, log_id)
+                    self._log_id = log_id
+                    self._log.cluster_id = log_id.cluster_id
+
+        await asyncio.shield(start_task(store_log_id()))
+
+    def check_log(self, log_id: LogId) -> None:
+        """Raises RefusedError unless `log_id` is the commit log that this replica has adopted."""
+        if log_id != self._log_id:
+            raise RefusedError("conflict", f"the record is from {log_id}, expected {self._log_id}")
+
     async def hold_head(self, resumption: Resumption) -> int:
         """Promises durably to store no round that `resumption` gives up. Returns the generation of the log's head."""
 
@@ -259,7 +291,7 @@ class Follower:
                 raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
             await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds | {resumption})
 
-        logged, _ = await self._read_log()
+        logged, _, _ = await self._read_log()
         await self.change_chain(store_hold)
         return logged.generation if logged else 0
 

@@ -12,7 +12,8 @@ from pullpush.config import Config
 from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, pin_path
 from pullpush.protocol import routes
-from pullpush.protocol.messages import PrepareReply, PrepareRequest, ReplicaStatus
+from pullpush.protocol.log_id import LogId
+from pullpush.protocol.messages import CommitRequest, PrepareReply, PrepareRequest, ReplicaStatus
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
 from pullpush.server.commit_log.factory import open_commit_log
 from pullpush.server.replica.chain import write_snapshot
@@ -45,6 +46,7 @@ class Replica(Service):
         self.add_message_route(routes.INITIALIZE, self._handle_initialize)
         self.add_message_route(routes.PREPARE, self._handle_prepare)
         self.add_message_route(routes.COMMIT, self._handle_commit)
+        self.add_message_route(routes.ADOPT_LOG, self._handle_adopt_log)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
@@ -91,6 +93,10 @@ class Replica(Service):
         async with self._chain.lock:  # The status must include a record that is being stored.
             self._is_log_confirmed = False
             return self._follower.get_status()
+
+    async def _handle_adopt_log(self, call: Call, log_id: LogId) -> bool:
+        await self._follower.adopt_log(log_id)
+        return True
 
     async def _handle_hold_head(self, call: Call, resumption: Resumption) -> int:
         return await self._follower.hold_head(resumption)
@@ -151,10 +157,12 @@ class Replica(Service):
 
         return await self._follower.change_chain(prepare)
 
-    async def _handle_commit(self, call: Call, record: Record) -> bool:
+    async def _handle_commit(self, call: Call, request: CommitRequest) -> bool:
+        record = request.record
         await self._require_ready(record)
 
         async def commit() -> None:
+            self._follower.check_log(request.log_id)
             # A paused leader may deliver a record that the log has lost since, and other replicas rely on the log.
             if not self._is_log_confirmed:
                 logged = await self._log.read_head()

@@ -1,0 +1,53 @@
+"""How a new etcd cluster becomes the run's commit log. See journal/loss-1-two-etcd-clusters.md."""
+
+from pullpush.errors import UnavailableError
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.commit_log.interface import CommitLog, DeposedError
+from pullpush.storage.replica_source import ReplicaSource
+
+
+def is_log_registered(log: CommitLog, view: ReplicaView) -> bool:
+    """Returns whether the replicas of `view` take records from `log`. Raises DeposedError if `log` was replaced."""
+    if view.log_id.supersedes(log.registered_id):
+        raise DeposedError("a newer etcd cluster has replaced the one that elected this coordinator")
+    return not log.is_witness or NO_LOG_ID < log.registered_id == view.log_id
+
+
+async def fence_earlier_logs(log: CommitLog, source: ReplicaSource) -> ReplicaView:
+    """Makes every replica adopt a new id for `log`, and returns statuses that no other log can advance.
+
+    A majority is not enough: a replica outside it would confirm the earlier log to one that lost its disk.
+    Raises UnavailableError while a replica is absent, and DeposedError if `log` was replaced.
+    """
+    view = await source.read_view()
+    if is_log_registered(log, view):
+        return view
+    await _check_all_present(log, view)
+    log_id = view.log_id
+    if log_id.cluster_id != log.cluster_id or log_id < log.registered_id:
+        newest_id = max(log_id, log.registered_id)
+        generation = max(newest_id.generation, view.resumption.generation)
+        log_id = LogId(generation, newest_id.sequence + 1, log.cluster_id)
+    await source.send_log_id(log_id)
+    # A replica may have acknowledged, lost its disk and recovered from peers that had not adopted the id yet.
+    view = await source.read_view()
+    await _check_all_present(log, view)
+    if names := sorted(name for name, status in view.statuses.items() if status.log_id != log_id):
+        raise UnavailableError(f"waiting for {', '.join(names)} to adopt the new etcd cluster")
+    if view.find_majority_head() != view.newest_head:  # It would reach a majority after the log was restored.
+        raise UnavailableError(
+            f"waiting for a majority of replicas to hold the newest round; {view.describe_unready()}"
+        )
+    return view
+
+
+async def _check_all_present(log: CommitLog, view: ReplicaView) -> None:
+    """An absent replica is harmless if no member is left to serve the log that it knows."""
+    if not view.has_majority():
+        raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
+    if (absent_names := view.list_absent()) and not view.is_resumed and not await log.has_every_member():
+        raise UnavailableError(
+            f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or every member; "
+            f"{view.describe_remedy()}"
+        )
