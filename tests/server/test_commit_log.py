@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import re
+import signal
 import zlib
 
 import msgspec
@@ -127,6 +129,7 @@ def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_clust
                 await log.read_head()
             return await log.read_head()
 
+    os.kill(etcd_cluster.processes["etcd-0"].pid, signal.SIGSTOP)  # Its monitor would replace the damaged database.
     asyncio.run(write_head())
     wait_until(lambda: value in path.read_bytes())
     # etcd serves a value from a buffer until its transaction is fsynced, which a later transaction proves.
@@ -174,3 +177,10 @@ def test_sqlite_log_uses_no_syntax_newer_than_the_oldest_supported_library(tmp_p
 
     assert asyncio.run(hold_leadership())
     assert statements and not re.search("RETURNING|json_", " ".join(statements))
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-26: the operator has to delete a damaged log.sqlite")
+def test_damaged_sqlite_file_is_replaced(tmp_path):
+    path = tmp_path / "log.sqlite"
+    path.write_bytes(b"damaged" * 1000)
+    assert asyncio.run(sqlite_log.SqliteLog(path).read_head()) is None

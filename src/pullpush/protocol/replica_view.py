@@ -177,17 +177,21 @@ class ReplicaView:
 
         A host that was replaced and boots again would otherwise act as a second server of that name.
         """
+        revision = self._config.run.revision or 0
         confirming_count = 0
         disputing = []
         for name, status in self.statuses.items():
             listed = {spec.name: spec for spec in status.listed_servers}
-            if server.name not in listed or name not in listed or listed[name].host == server.host:
+            if name not in listed or listed[name].host == server.host:
                 continue
-            if (listed[server.name].host, listed[server.name].port) == (server.host, server.port):
+            if server.name not in listed:
+                # A replica leaves by a committed change instead.
+                if server.role != "replica" and status.file_version.revision >= revision:
+                    disputing.append(name)
+            elif (listed[server.name].host, listed[server.name].port) == (server.host, server.port):
                 confirming_count += 1
             else:
                 disputing.append(name)
-        revision = self._config.run.revision or 0
         is_newest = all(0 < self.statuses[name].file_version.revision < revision for name in disputing)
         if disputing and len(disputing) >= confirming_count + is_newest:
             raise UnavailableError(

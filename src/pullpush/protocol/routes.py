@@ -70,6 +70,7 @@ ANNOUNCEMENT = MessageRoute[None, Announcement]("announcement", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
+INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)

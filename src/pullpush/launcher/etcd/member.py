@@ -59,6 +59,7 @@ from pullpush.transport.sockets import create_listener
 
 MIN_FREE_BYTES = 256 * 2**20
 _PORT_TIMEOUT_SECONDS = 10.0
+_LEARNER_TIMEOUT_SECONDS = 30.0
 
 
 def request_reset(config: Config, name: str) -> None:
@@ -99,6 +100,7 @@ class EtcdMember:
         self._directory = EtcdDirectory(config.get_data_directory(name))
         self._gateway = EtcdGateway(config, Identity("etcd", name))
         self._last_message = ""
+        self._learner_seen_at: dict[str, float] = {}
 
     def run(self) -> int:
         """Runs etcd until a signal ends it, or it fails before it has any data. Returns its exit code."""
@@ -174,6 +176,7 @@ class EtcdMember:
                     self.config = Config.load(self.config.path)
                 try:
                     if peer := self._find_quorum_peer():
+                        self._check_instance(state)
                         read_replica_view(self.config, self.spec).check_address(self.spec)
                         return self._prepare_learner(peer)
                     self._propose_start()
@@ -183,6 +186,15 @@ class EtcdMember:
                     return self._prepare_joint_start(states)
                 delay_seconds = min(1.05 * delay_seconds, HEALTHY_POLL_SECONDS)
         return None
+
+    def _check_instance(self, state: WaitingState) -> None:
+        """Raises UnavailableError if this member has left the cluster file, or another machine has its address."""
+        if self.spec.name not in self.config.servers:
+            raise UnavailableError(f"{self.config.path} no longer lists {self.spec.name}")
+        if read_waiting_states(self._gateway, [self.spec]).get(self.spec.name, state) != state:
+            raise UnavailableError(
+                f"another {self.spec.name} answers at {get_peer_url(self.spec)}; stop this replaced host"
+            )
 
     def _find_quorum_peer(self) -> ServerSpec | None:
         return find_quorum_peer(self.config, self.spec, self._gateway)
@@ -241,9 +253,12 @@ class EtcdMember:
         own_entries = [
             member for member in members if member.get("name") == self.spec.name or url in member["peerURLs"]
         ]
-        if any(member.get("isLearner") for member in members if member not in own_entries):
-            raise UnavailableError("another member is still a learner, and etcd allows only one")
-        for member in own_entries:
+        learners = [member for member in members if member.get("isLearner") and member not in own_entries]
+        for learner in learners:  # Removing a learner affects no quorum, and one that is alive joins again.
+            now = time.monotonic()
+            if now < self._learner_seen_at.setdefault(learner["ID"], now) + _LEARNER_TIMEOUT_SECONDS:
+                raise UnavailableError("another member is still a learner, and etcd allows only one")
+        for member in (*learners, *own_entries):
             self._gateway.call(peer, "cluster/member/remove", {"ID": member["ID"]})
         self._move_directory_aside()
         self._directory.mark_provisional()

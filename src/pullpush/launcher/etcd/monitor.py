@@ -7,7 +7,9 @@ import time
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.etcd.command import get_peer_url
+from pullpush.launcher.etcd.damage import find_damage
 from pullpush.launcher.etcd.directory import EtcdDirectory
+from pullpush.launcher.etcd.eviction import find_unlisted_member
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.rendezvous import read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
@@ -89,6 +91,12 @@ class EtcdMonitor:
         if self._is_replaced(view.log_id):
             self._directory.mark_provisional()
             return "the replicas have adopted another etcd cluster"
+        if damage := find_damage(self._gateway, self._member):
+            self._directory.mark_provisional()
+            return f"its database is damaged: {damage}"
+        if entry := find_unlisted_member(self._config, view, self._gateway.list_members(self._member)):
+            self._gateway.call(self._member, "cluster/member/remove", {"ID": entry["ID"]})
+            log_event(f"removed {entry['peerURLs'][0]}, which has left the cluster file", server=self._member.name)
         return None
 
     def _is_replaced(self, newest_id: LogId) -> bool:

@@ -14,6 +14,7 @@ PROBE_SECONDS = 0.2
 class PeerWatch:
     """Suspects a coordinator that refuses a probe, or leaves it unanswered for as long as a lease lasts.
 
+    A coordinator that cannot lead for a cause of its own suspects itself.
     It only decides when to campaign; the commit log fences commits. See journal/failover.md.
     """
 
@@ -31,7 +32,20 @@ class PeerWatch:
         """Returns the coordinators that this one and a majority in all suspect, so one cut link deposes nobody."""
         peers = self._list_peers()
         counts = Counter(name for peer in peers for name in self._peer_suspects.get(peer, ()))
-        return {name for name in self.suspects if 2 * (counts[name] + 1) > len(peers) + 1}
+        lost_names = {name for name in self.suspects if 2 * (counts[name] + 1) > len(peers) + 1}
+        return lost_names if self._name in self.suspects else lost_names | self._list_ineligible_peers()
+
+    def set_eligible(self, is_eligible: bool) -> None:
+        """Tells the peers, in the replies to their probes, whether this coordinator can lead."""
+        (self.suspects.discard if is_eligible else self.suspects.add)(self._name)
+
+    def has_eligible_peer(self, *, must_answer: bool) -> bool:
+        """Returns whether another coordinator has not reported that it cannot lead."""
+        names = set(self._list_peers()) - self._list_ineligible_peers()
+        return bool(names & self._peer_suspects.keys() if must_answer else names)
+
+    def _list_ineligible_peers(self) -> set[str]:
+        return {name for name in self._list_peers() if name in self._peer_suspects.get(name, ())}
 
     def _list_peers(self) -> list[str]:
         return [peer.name for peer in self._transport.config.get_servers("coordinator") if peer.name != self._name]

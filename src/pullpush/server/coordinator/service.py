@@ -8,7 +8,7 @@ import time
 from aiohttp import web
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
-from pullpush.config import Config
+from pullpush.config import ClusterFile, Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
@@ -16,6 +16,7 @@ from pullpush.protocol.records import AttemptId
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.factory import open_commit_log
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
+from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.peer_watch import PeerWatch
 from pullpush.server.coordinator.recovery import RunState, recover_run
@@ -46,6 +47,9 @@ class Coordinator(Service):
         self._replicas = ReplicaGroup(self.transport)
         self._watch = PeerWatch(self.transport, name)
         self._replica_view = ReplicaView(config, {})
+        self._instance_check = InstanceCheck(self)
+        self._config_error: tuple[ClusterFile, str] | None = None
+        """The cluster file with which the last recovery failed, and why."""
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
@@ -62,7 +66,7 @@ class Coordinator(Service):
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
 
     async def run(self) -> None:
-        await race(self._watch.run(), self._poll_replicas(), self._run_campaigns())
+        await race(self._watch.run(), self._instance_check.run(), self._poll_replicas(), self._run_campaigns())
 
     async def _poll_replicas(self) -> None:
         """Lets a standby on a host that was replaced find that out before it takes the lead."""
@@ -71,10 +75,27 @@ class Coordinator(Service):
                 self._replica_view = await self._source.read_view()
             await asyncio.sleep(POLL_SECONDS)
 
+    def _check_eligibility(self) -> None:
+        """Raises UnavailableError if this coordinator must leave the lead to another, for a cause of its own."""
+        self._watch.set_eligible(False)
+        self._instance_check.check_instance()
+        if not self._leader:  # A leader's ReplicaWatch has a newer view.
+            self._replica_view.check_address(self.spec)
+        config = self.transport.config
+        problem = None
+        if self.name not in config.servers:
+            problem = f"{config.path} no longer lists {self.name}"
+        elif self._config_error and self._config_error[0] == config.document:
+            problem = self._config_error[1]
+        self._watch.set_eligible(problem is None)
+        if problem and self._watch.has_eligible_peer(must_answer=True):
+            raise UnavailableError(problem)
+
     async def _run_campaigns(self) -> None:
+        await self._instance_check.is_probed.wait()
         while True:
             try:
-                self._replica_view.check_address(self.spec)
+                self._check_eligibility()
                 self._log.newest_id = self._replica_view.log_id
                 epoch = await self._log.acquire_leadership(self.name, self._watch.get_lost())
                 self._problem = "standby"
@@ -98,6 +119,7 @@ class Coordinator(Service):
     async def _renew_lease(self, epoch: int) -> None:
         renewed_at = time.monotonic()
         while True:
+            self._check_eligibility()
             try:
                 if not await self._log.renew_leadership(epoch):
                     raise DeposedError(f"the lease of epoch {epoch} expired")
@@ -118,15 +140,19 @@ class Coordinator(Service):
                 self._paused_at = -math.inf
                 await asyncio.sleep(RETRY_SECONDS)
             except ConfigError as error:
-                if self._failure != str(error):
+                if self._problem != str(error):
                     _logger.error("%s", error)
-                self._failure = str(error)
+                self._problem = str(error)
+                self._config_error = self.transport.config.document, str(error)
+                # One host's file does not fail a run that another coordinator may continue.
+                self._failure = None if self._watch.has_eligible_peer(must_answer=False) else str(error)
                 await asyncio.sleep(1)
 
     async def _run_term(self, epoch: int) -> None:
         run, view = await self._recover_run(epoch)
         view.check_address(self.spec)
         self._failure = None
+        self._config_error = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
         self._leader = Leader(term, view, self._subscriptions.connected, self._subscriptions.send_announcement)
         await self._leader.run()

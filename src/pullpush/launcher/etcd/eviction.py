@@ -1,0 +1,33 @@
+"""Which of etcd's members have left the run. See journal/hang-7-stale-etcd-members.md."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from pullpush.config import Config, ServerSpec
+from pullpush.launcher.etcd.command import get_peer_url
+from pullpush.protocol.replica_view import ReplicaView
+
+
+def find_unlisted_member(config: Config, view: ReplicaView, entries: Sequence[dict[str, Any]]) -> dict[str, Any] | None:
+    """Returns an entry of etcd's member list that `config` and the current files of a majority of replicas lack.
+
+    A voter stays until every listed member votes, so that a move never lowers the number of failures tolerated.
+    """
+    listed_urls = _list_peer_urls(config.servers.values())
+    versions = [status.file_version for status in view.statuses.values()]
+    if (head := view.newest_head) and head.membership and head.membership.file_version:
+        versions.append(head.membership.file_version)
+    revision = max((version.revision for version in versions), default=0)
+    if not view.has_majority(
+        lambda status: (
+            status.file_version.revision == revision and _list_peer_urls(status.listed_servers) == listed_urls
+        )
+    ):
+        return None
+    has_every_voter = listed_urls <= {entry["peerURLs"][0] for entry in entries if not entry.get("isLearner")}
+    unlisted_entries = (entry for entry in entries if entry["peerURLs"][0] not in listed_urls)
+    return next((entry for entry in unlisted_entries if entry.get("isLearner") or has_every_voter), None)
+
+
+def _list_peer_urls(servers: Iterable[ServerSpec]) -> set[str]:
+    return {get_peer_url(server) for server in servers if server.role == "etcd"}
