@@ -7,6 +7,7 @@ import psutil
 import pytest
 import safetensors.torch
 
+from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.demo.tasks import create_task
 from tests.cli.commands import is_alive, read_rounds, run_pullpush, start_pullpush, wait_for_stored_round, wait_until
@@ -55,3 +56,19 @@ def test_killed_fork_is_restarted_and_no_fork_outlives_the_launcher(tmp_path):
 def test_unknown_attack_lists_the_known_ones(tmp_path):
     assert "sign-flip, scale" in run_pullpush("demo", "--attack", "flip", expected_code=2, cwd=tmp_path).stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_revoked_worker_is_not_restarted(tmp_path):
+    """OTHER-3"""
+    options = ["--workers", 3, "--sites", 1, "--rounds", 10_000, "--local-steps", 20, "--no-etcd"]
+    with start_pullpush("demo", *options, "--output-directory", tmp_path):
+        wait_for_stored_round(tmp_path, 1)
+
+        def read_logs():
+            return "".join(path.read_text() for path in (tmp_path / "logs").glob("*.log"))
+
+        with Client(tmp_path / "cluster.toml") as client:
+            client.revoke(2)
+            wait_until(lambda: "the operator revoked worker 2" in read_logs())
+            wait_for_stored_round(tmp_path, client.get_head().round + 20)
+        assert "restarting it" not in read_logs()

@@ -10,6 +10,7 @@ import pytest
 
 from pullpush.concurrency import Signal
 from pullpush.errors import RefusedError
+from pullpush.protocol.messages import Placement
 from pullpush.worker.uploader import Uploader
 from tests.server.builders import create_header
 
@@ -33,3 +34,27 @@ def test_retries_back_off_only_after_a_duplicate_refusal(reasons, expected_delay
     assert [call.args[0] for call in sleep.call_args_list] == pytest.approx(expected_delays)
     assert uploader.refusal is None
     assert list(uploader.acknowledged_at) == [0]
+
+
+@pytest.mark.parametrize(("incarnation", "generation", "expected_count"), [("a", 0, 1), ("b", 0, 2), ("a", 1, 2)])
+def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(incarnation, generation, expected_count):
+    """OTHER-1"""
+    connection = mock.MagicMock(error=None, site="a", changed=Signal())
+
+    async def announce(incarnation, generation):
+        placement = Placement({"a": ["aggregator-0"]}, ["aggregator-0"], {"aggregator-0": incarnation})
+        connection.get_placement.return_value = placement if incarnation else None
+        connection.announcement.generation = generation
+        connection.changed.notify()
+        for _ in range(20):
+            await asyncio.sleep(0)
+
+    async def change_leader():
+        await announce("a", 0)
+        upload = asyncio.create_task(Uploader(connection).upload_slice(create_header(), 0, np.zeros(4, np.uint8)))
+        for arguments in (("a", 0), (None, generation), (incarnation, generation)):
+            await announce(*arguments)
+        assert upload.cancel()
+
+    asyncio.run(change_leader())
+    assert connection.transport.request.call_count == expected_count

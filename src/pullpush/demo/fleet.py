@@ -3,6 +3,7 @@
 Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON
 """
 
+import contextlib
 import functools
 import os
 import sys
@@ -10,11 +11,12 @@ from collections.abc import Callable
 
 import msgspec
 
+from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.demo.forks import ForkedProcess, print_error, start_together
 from pullpush.demo.tasks import Task, create_task
 from pullpush.demo.training import Scenario, prepare_for_fork, train_worker
-from pullpush.errors import CrashLoopError
+from pullpush.errors import CrashLoopError, RunFailedError, UnavailableError
 from pullpush.inspection.evaluator import evaluate_commits
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.launcher.topology import MIN_WORKER_NICENESS, get_worker_name, get_worker_niceness
@@ -30,6 +32,17 @@ def _run_evaluator(config: Config, task: Task, on_ready: Callable[[], None]) -> 
         pass
 
 
+def _run_worker(config: Config, task: Task, scenario: Scenario, index: int, on_ready: Callable[[], None]) -> None:
+    """A revoked worker ends without an error, so that it is not restarted."""
+    try:
+        train_worker(config, task, scenario, index, on_ready)
+    except RunFailedError as error:
+        with Client(config.path) as client, contextlib.suppress(UnavailableError):
+            if index in client.get_status().revoked:
+                return print_error(str(error))
+        raise
+
+
 def run_fleet(config: Config, scenario: Scenario) -> None:
     """Returns when the run has ended. Raises CrashLoopError if the forks keep failing."""
     site_count = len(set(config.worker_sites))
@@ -38,7 +51,7 @@ def run_fleet(config: Config, scenario: Scenario) -> None:
     processes = [ForkedProcess("evaluator", functools.partial(_run_evaluator, config, task), MIN_WORKER_NICENESS)]
     niceness = get_worker_niceness(config.worker_count)
     for index in range(config.worker_count):
-        function = functools.partial(train_worker, config, task, scenario, index)
+        function = functools.partial(_run_worker, config, task, scenario, index)
         processes.append(ForkedProcess(get_worker_name(index), function, niceness))
     start_together(processes)
     Supervisor(processes, print_error).run(tolerated_count=config.worker_count - config.quorum)

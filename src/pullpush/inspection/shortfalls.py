@@ -8,7 +8,7 @@ from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_
 
 _MAX_MISSING_FRACTION = 0.5
 _MIN_STEP_FRACTION = 0.25
-_ABSENCE_REASONS = ("absent", "late", "revoked")
+_INVALID_REASONS = ("non-finite", "inconsistent", "wrong-parent", "wrong-run", "wrong-size", "wrong-steps")
 
 
 @dataclass(frozen=True)
@@ -25,7 +25,7 @@ def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> 
     sites = statistics.worker_sites
     faulty_sites = set(sites)
     for site, totals in zip(sites, statistics.worker_totals, strict=True):
-        invalid_count = sum(count for reason, count in totals.reasons.items() if reason not in _ABSENCE_REASONS)
+        invalid_count = sum(totals.reasons[reason] for reason in _INVALID_REASONS)
         if invalid_count <= _MAX_MISSING_FRACTION * totals.round_count:
             faulty_sites.discard(site)
     byzantine_count = AlgorithmSettings(byzantine_fraction=byzantine_fraction).get_byzantine_count(len(sites))

@@ -78,7 +78,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
 class WorkerReport(Struct, frozen=True):
     """Worker to leader, for timings and divergence. It is not verified, so it never affects a model."""
 
-    kind: Literal["verified", "diverged"]
+    kind: Literal["verified", "diverged", "unreachable"]
     round: int
     waited_seconds: Seconds | None = None
     """From the worker's last step in `round` until now."""

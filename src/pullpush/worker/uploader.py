@@ -9,7 +9,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, race
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import ContributionHeader
+from pullpush.protocol.messages import ContributionHeader, WorkerReport
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.worker.connection import Connection
 from pullpush.worker.transfers import TransferSlots
@@ -17,6 +17,8 @@ from pullpush.worker.transfers import TransferSlots
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _UPLOAD_RETRY_SECONDS = 3 * RETRY_SECONDS
 _MAX_DUPLICATE_RETRY_SECONDS = 5.0
+_UNREACHABLE_REPORT_SECONDS = 4.0
+"""The leader has replaced a lost aggregator by then, so the fault is in this worker's link to it."""
 
 
 class Uploader:
@@ -40,22 +42,27 @@ class Uploader:
         connection = self._connection
         if connection.error:  # A duplicate's slice would keep the other process's contribution out of the round.
             raise connection.error
+        answered_target: tuple[str, str, int] | None = None
 
-        def get_target() -> tuple[str, str] | None:
-            """Returns the aggregator and its incarnation."""
-            if (placement := connection.get_placement()) is None:
+        def get_target() -> tuple[str, str, int] | None:
+            """Returns the aggregator, its incarnation and the generation. A change of either drops its slices."""
+            if (placement := connection.get_placement()) is None or connection.announcement is None:
                 return None
             name = placement.get_upload_target(connection.site, index)
-            return name, placement.incarnations[name]
+            return name, placement.incarnations[name], connection.announcement.generation
 
-        async def send_and_block(name: str) -> object:
-            await self._send_slice(name, header, index, payload)
+        async def send_and_block(target: tuple[str, str, int]) -> object:
+            nonlocal answered_target
+            if target != answered_target:  # A new leader first announces no placement, and then the same one.
+                answered_target = None
+                await self._send_slice(target[0], header, index, payload)
+                answered_target = target
             return await asyncio.Future()
 
         while True:
             target = get_target()
             moved = connection.changed.wait_until(lambda: get_target() != target)  # noqa: B023 - awaited right away
-            await (race(moved, send_and_block(target[0])) if target else moved)
+            await (race(moved, send_and_block(target)) if target else moved)
 
     async def _send_slice(self, name: str, header: ContributionHeader, index: int, payload: Bytes) -> None:
         """Returns once aggregator `name` holds the slice or has finally refused it."""
@@ -63,6 +70,7 @@ class Uploader:
         path = routes.CONTRIBUTE.get_path(index)
         headers = {CONTRIBUTION_HEADER: msgspec.json.encode(header).decode()}
         duplicate_retry_seconds = _UPLOAD_RETRY_SECONDS
+        report_at: float | None = None
         while True:
             retry_seconds = _UPLOAD_RETRY_SECONDS
             try:
@@ -82,7 +90,10 @@ class Uploader:
                     retry_seconds = duplicate_retry_seconds
                     duplicate_retry_seconds = min(2 * duplicate_retry_seconds, _MAX_DUPLICATE_RETRY_SECONDS)
             except UnavailableError:
-                pass
+                if report_at is not None and time.monotonic() >= report_at:
+                    await self._connection.send_report(WorkerReport("unreachable", header.round))
+                    report_at = None
+                report_at = report_at or time.monotonic() + _UNREACHABLE_REPORT_SECONDS
             await asyncio.sleep(retry_seconds)
 
     def _set_refusal(self, reason: str | None) -> None:

@@ -1,5 +1,7 @@
 """The request in which a worker uploads a slice, and the checks that it must pass."""
 
+import asyncio
+
 import msgspec
 
 from pullpush.errors import RefusedError, UnavailableError
@@ -23,22 +25,30 @@ class Admission:
         service.add_route(routes.CONTRIBUTE, self._handle_contribute)
 
     async def _handle_contribute(self, call: Call) -> bool:
-        worker = self._service.get_worker_index(call, self._state.revoked)
+        worker = int(call.peer.name)
         (index,) = msgspec.convert(call.arguments, tuple[int], strict=False)
         try:
             header = msgspec.json.decode(call.request.headers.get(CONTRIBUTION_HEADER, ""), type=ContributionHeader)
+            self._service.get_worker_index(call, self._state.revoked)
             await self._state.wait_for_order(lambda: self._is_routed_here(worker, index, header))
             uploads = self._check_contribution(worker, index, header, call.request.content_length)
             receipt = await uploads.receive(worker, index, header, call.request.content)
         except RefusedError as error:
-            if self._state.uploads and index in self._state.uploads.slicing.indices:
-                for link in self._state.links:
-                    link.add_refusal(Refusal(worker, index, header.round, error.reason))
+            self._report_refusal(Refusal(worker, index, header.round, error.reason))
+            raise
+        except (asyncio.CancelledError, ConnectionError):  # The worker closed the connection.
+            if not call.request.content.is_eof() and not self._state.is_committed(header.round):
+                self._report_refusal(Refusal(worker, index, header.round, "truncated"))
             raise
         if receipt:
             for link in self._state.links:
                 link.add_receipt(receipt)
         return True
+
+    def _report_refusal(self, refusal: Refusal) -> None:
+        if self._state.uploads and refusal.slice_index in self._state.uploads.slicing.indices:
+            for link in self._state.links:
+                link.add_refusal(refusal)
 
     def _is_routed_here(self, worker: int, index: int, header: ContributionHeader) -> bool:
         """Returns False while an order that is still on its way could change the answer to this upload."""

@@ -5,9 +5,11 @@ from collections import defaultdict
 
 from aiohttp import web
 
-from pullpush.errors import RefusedError
+from pullpush.concurrency import race
+from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.aggregator.blob_cache import BlobCache
+from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import Stream
@@ -15,6 +17,17 @@ from pullpush.transport.streams import Stream
 SERVER_COPY_BYTES_PER_SECOND = 125e6
 """A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
 MAX_REPLICA_READS_PER_WORKER = 2
+
+
+async def _send_from_job(call: Call, job: SliceJob, aggregate: Stream) -> web.StreamResponse:
+    """Sends `aggregate` to a worker until `job` is dropped, so that a slow reader cannot keep the job's memory."""
+
+    async def abort_when_cancelled() -> web.StreamResponse:
+        await job.cancelled.wait()
+        call.connection.abort()
+        raise UnavailableError("the aggregate was dropped during the download")
+
+    return await race(call.send_payload(aggregate), abort_when_cancelled())
 
 
 class AggregatorReads:
@@ -29,7 +42,7 @@ class AggregatorReads:
         service.add_route(routes.CACHED_AGGREGATE, self._handle_committed_blob)
         service.add_route(routes.CACHED_SNAPSHOT, self._handle_committed_blob)
 
-    async def _handle_candidate(self, call: Call) -> Stream:
+    async def _handle_candidate(self, call: Call) -> Stream | web.StreamResponse:
         """Serves the aggregate of an attempt that may never commit."""
         if call.peer.role == "worker":
             self._service.get_worker_index(call, self._state.revoked)
@@ -41,7 +54,7 @@ class AggregatorReads:
         if is_delayed:
             # The servers get it first, so that their processing overlaps the workers' downloads.
             await asyncio.sleep(job.server_count * len(aggregate) / SERVER_COPY_BYTES_PER_SECOND)
-        return aggregate
+        return await _send_from_job(call, job, aggregate) if call.peer.role == "worker" else aggregate
 
     async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:
         worker = self._service.get_worker_index(call, self._state.revoked)
@@ -49,7 +62,7 @@ class AggregatorReads:
         route = routes.AGGREGATE if call.route == routes.CACHED_AGGREGATE.name else routes.SNAPSHOT
         job = self._state.jobs.get(key) if route is routes.AGGREGATE else None
         if job and job.is_complete:
-            return job.open_stored_aggregate()
+            return await _send_from_job(call, job, job.open_stored_aggregate())
         # A replica would wait for a future round, in one of the few reads that all workers of the site share.
         if not await self._state.wait_for_order(lambda: self._state.is_committed(key.round)):
             raise RefusedError("not-found", f"{self._service.name} knows of no commit of round {key.round}")

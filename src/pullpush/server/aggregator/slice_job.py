@@ -34,6 +34,7 @@ class SliceJob:
         self._started_at = time.monotonic()
         self._segments: list[Bytes] = []
         self._site_segments = defaultdict[tuple[str, int], asyncio.Future[Bytes]](asyncio.Future)
+        self.cancelled = asyncio.Event()
         self._changed = Signal()
         self._task = start_task(self._combine_site_sums() if name == self._plan.owner else self._exchange_site_sum())
         self._task.add_done_callback(lambda _: self._changed.notify())
@@ -46,6 +47,7 @@ class SliceJob:
     def cancel(self) -> None:
         """Stops the work. Readers of an incomplete aggregate get UnavailableError."""
         self._task.cancel()
+        self.cancelled.set()
 
     async def wait_for_aggregate(self) -> None:
         """Returns once the whole aggregate is here."""

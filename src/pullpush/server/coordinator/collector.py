@@ -4,6 +4,8 @@ import textwrap
 import time
 from collections.abc import Callable, Set
 
+import msgspec
+
 from pullpush.concurrency import Signal
 from pullpush.errors import RunFailedError
 from pullpush.protocol.messages import AggregatorReport, Announcement, Placement, WorkerReport
@@ -43,6 +45,7 @@ class Collector:
         self.state = RoundState(
             term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds, head.commit.next_local_steps
         )
+        self._cut_off_workers: set[int] = set()
         self.abandoned_count = 0
         """Of this round's attempts."""
         self.opened_at = time.monotonic()
@@ -122,19 +125,36 @@ class Collector:
 
     def add_worker_report(self, worker: int, report: WorkerReport) -> None:
         """Takes a worker's report."""
+        if report.kind == "unreachable":
+            if report.round == self.state.number:
+                self._cut_off_workers.add(worker)
+                self._move_unreachable_owners()
+            return
         self.fleet.add_report(worker, report, self.state.number)
         if report.kind == "diverged":
             self.state.refusals[worker] = "non-finite"
             self.changed.notify()
 
+    def _move_unreachable_owners(self) -> None:
+        """Moves the owners to the leader's site if workers upload to them directly, and more than f cannot."""
+        is_open = self.state.placement.is_gathered and self._term.attempt_id is None
+        if is_open and len(self._cut_off_workers - self._term.run.revoked) > self._term.config.byzantine_count:
+            self._cut_off_workers.clear()
+            self.exchange.pin_owners()
+            self.state.placement = msgspec.structs.replace(self.state.placement, owners=[])
+            self.update_placement()
+
     def _add_report(self, aggregator: str, report: AggregatorReport) -> None:
         now = time.monotonic()
+        # Refusals come first: a `duplicate` must not discard the slice that has since replaced the refused one.
+        for refusal in report.refusals:
+            if refusal.reason == "truncated" and refusal.round != self.state.number:
+                continue  # A worker ends its upload when the round commits without it.
+            if (token := self.state.add_refusal(aggregator, refusal)) is not None:
+                self.links.discard_slice(aggregator, token)
         for receipt in report.receipts:
             if receipt.worker not in self._term.run.revoked:
                 self.state.add_receipt(aggregator, receipt, now)
-        for refusal in report.refusals:
-            if (token := self.state.add_refusal(aggregator, refusal)) is not None:
-                self.links.discard_slice(aggregator, token)
         if report.receipts:
             self.changed.notify()
 

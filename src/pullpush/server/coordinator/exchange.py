@@ -100,4 +100,8 @@ class Exchange:
     def record_failure(self, is_repeated: bool) -> None:
         """Pins the owners if the attempt failed late or repeatedly, as on a cut link. A lost aggregator fails early."""
         if is_repeated or time.monotonic() > self._started_at + EXCHANGE_SLACK_SECONDS:
-            self._pinned_until = time.monotonic() + PIN_SECONDS
+            self.pin_owners()
+
+    def pin_owners(self) -> None:
+        """Makes `is_pinned` true for PIN_SECONDS."""
+        self._pinned_until = time.monotonic() + PIN_SECONDS

@@ -1,0 +1,14 @@
+# HANG-8: under median, one cut link stopped the run
+
+**Found by** the tester of the core. No round committed, and `status` showed every server and worker as connected.
+
+**Cause.** Under a coordinate-wise rule, workers upload to owners in other sites. Owners moved only after a failed
+attempt, and without a quorum there is no attempt.
+
+**Fix.** A worker whose upload has failed for 4 s reports that to the leader. After reports from more than f workers,
+the owners move to the leader's site for five minutes. Fewer reports move nothing, or faulty workers could steer all
+uploads to one site; `status` names those workers.
+
+**Cost.** Every five minutes of a lasting cut, one round waits for the reports again.
+
+**Test.** `tests/server/test_aggregator_faults.py`.

@@ -1,0 +1,121 @@
+"""Transfers between workers and aggregators that stall, break off or cannot begin."""
+
+import asyncio
+import contextlib
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import pullpush
+from harness.clusters import start_array_cluster
+from harness.floods import AGGREGATOR, CONNECTION_ERRORS, format_request, open_connection, read_response
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.config import RunSettings
+from pullpush.protocol.messages import AggregatorReport, Refusal
+from pullpush.server.coordinator.collector import Collector
+from pullpush.storage.model_state import Slicing
+from pullpush.transport.client import CONTRIBUTION_HEADER
+from tests.server.builders import create_config, create_header, create_receipt
+from tests.server.test_round_state import SLICING, open_round
+
+
+def train_round(worker):
+    worker.begin_round()
+    worker.parameters += 1
+    return worker.finish_round(10, 1.0).is_included
+
+
+def test_stalled_download_ends_when_its_round_is_dropped(tmp_path):
+    """SECURITY-3: the aggregate is far larger than the sockets' buffers."""
+    tensors = {"weight": np.zeros(2**23, np.float32)}
+    run = RunSettings(rounds=3, local_steps=10)
+
+    async def read_after_next_round(config, worker):
+        async with open_connection(config, 0, AGGREGATOR) as (reader, writer):
+            writer.write(format_request(f"/aggregate/1/{worker.verified_commit.attempt}/0"))
+            assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+            assert train_round(worker)
+            with pytest.raises(CONNECTION_ERRORS):
+                await reader.readexactly(tensors["weight"].nbytes)
+
+    with (
+        start_array_cluster(tmp_path, tensors, run, algorithm=AlgorithmSettings(download_bits=32)) as cluster,
+        pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker,
+    ):
+        assert train_round(worker)
+        asyncio.run(read_after_next_round(cluster.config, worker))
+
+
+def test_median_commits_with_a_cut_link_between_two_sites(tmp_path):
+    """HANG-8: in a worker's file, the aggregator beyond the cut has a port that refuses connections."""
+    tensors = {"weight": np.zeros(3 * 2**17, np.float32)}
+    run = RunSettings(rounds=2, local_steps=10, quorum=3)
+    options = {"worker_count": 3, "site_count": 3, "algorithm": AlgorithmSettings(rule="median")}
+    with ThreadPoolExecutor(3) as executor, contextlib.ExitStack() as stack:
+        config = stack.enter_context(start_array_cluster(tmp_path, tensors, run, **options)).config
+        closed_socket = stack.enter_context(socket.socket())
+        closed_socket.bind(("127.0.0.1", 0))
+        with pullpush.Client(config.path) as client:
+            client.get_head()
+            leader_site = config.servers[client.get_status().leader].site
+        workers = []
+        for index, site in enumerate(config.worker_sites):
+            cut_site = next((name for name in "abc" if name not in (site, leader_site) and site != leader_site), None)
+            servers = tuple(
+                replace(server, port=closed_socket.getsockname()[1])
+                if (server.role, server.site) == ("aggregator", cut_site)
+                else server
+                for server in config.document.servers
+            )
+            replace(config.document, servers=servers).save(tmp_path / f"{site}.toml")
+            workers.append(stack.enter_context(pullpush.ArrayWorker(tensors, tmp_path / f"{site}.toml", index=index)))
+        assert all(executor.map(train_round, workers, timeout=90))
+
+
+def test_truncated_and_revoked_uploads_are_recorded(tmp_path):
+    """OTHER-3"""
+    tensors = {"weight": np.zeros(512, np.float32)}
+    run = RunSettings(rounds=1000, local_steps=10, quorum=1)
+
+    async def send_uploads(config, manifest, head):
+        header = replace(create_header(head.round + 1), run_id=manifest.run_id, parent_hash=head.model_hash, steps=10)
+        size = Slicing(manifest).get_payload_size(0, config.algorithm.upload_bits)
+        fields = f"Content-Length: {size}\r\n{CONTRIBUTION_HEADER}: {msgspec.json.encode(header).decode()}\r\n"
+        request = format_request("/contribute/0", fields=fields) + bytes(size)
+        async with open_connection(config, 1, AGGREGATOR) as (_, truncated_writer):
+            truncated_writer.write(request[:-1])
+            async with open_connection(config, 2, AGGREGATOR) as (reader, writer):
+                writer.write(request)
+                await read_response(reader)
+
+    with (
+        start_array_cluster(tmp_path, tensors, run, worker_count=3) as cluster,
+        pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker,
+        pullpush.Client(cluster.config.path) as client,
+    ):
+        client.revoke(2)
+        expected = {1: "truncated", 2: "revoked"}
+        deadline = time.monotonic() + 40
+        # The aggregator may learn of the revocation, or of the closed connection, a round late.
+        while client.get_head().refusals != expected and time.monotonic() < deadline:
+            asyncio.run(send_uploads(cluster.config, client.get_manifest(), worker.verified_commit))
+            assert train_round(worker)
+        assert client.get_head().refusals == expected
+
+
+def test_duplicate_refusal_does_not_discard_a_slice_of_the_same_report():
+    """HANG-32"""
+    collector = mock.Mock(state=open_round(create_config()))
+    collector._term.run.revoked = frozenset()
+    report = AggregatorReport(
+        "first", [create_receipt(SLICING, 0, 0, create_header())], [Refusal(0, 0, 5, "duplicate")]
+    )
+    Collector._add_report(collector, AGGREGATOR, report)
+    assert collector.state.has_receipts
+    collector.links.discard_slice.assert_not_called()
