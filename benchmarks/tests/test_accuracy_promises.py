@@ -1,0 +1,140 @@
+"""Small simulations of the promises on accuracy. journal/accuracy-open.md describes the expected failures."""
+
+import functools
+
+import numpy as np
+import pytest
+import torch
+from threadpoolctl import threadpool_limits
+
+from benchmarks.battery import SCENARIOS
+from benchmarks.simulation.cluster import Simulation
+from benchmarks.simulation.problem import Scenario
+from benchmarks.sweep import run_once
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.worker.torch.second_moment import average_second_moments
+from tests.algorithm.sketch_fleet import Fleet
+
+SMALL_RUN = {"worker_count": 20, "round_count": 100, "local_steps": 100}
+LARGEST_SHARDS = {"task": "long-tail", "has_largest_shards": True}
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@functools.cache
+def run_simulation(**options):
+    return run_once(SMALL_RUN | options)
+
+
+def measure_accuracy(**options):
+    return run_simulation(**options)["accuracy"]
+
+
+def test_run_on_shards_sorted_by_class_settles():
+    """These are the first rounds of a long run, whose outer gain is high."""
+    simulation = Simulation(Scenario(**SCENARIOS["two classes per worker"]), AlgorithmSettings())
+    accuracies = []
+    with threadpool_limits(1):
+        for _ in range(10):
+            for _ in range(10):
+                simulation.run_round()
+            accuracies.append(simulation.evaluate()["accuracy"])
+    assert np.mean(accuracies[5:]) > 48
+
+
+def test_attack_on_a_small_tensor_costs_little_more_than_absence():
+    scenario = SCENARIOS["wide-mlp"]
+    expected = measure_accuracy(attack="absent", **scenario)
+    assert measure_accuracy(attack="shrink-first-layer", **scenario) > expected - 2
+
+
+def test_reversed_updates_cost_at_most_two_points():
+    assert measure_accuracy(seed=1, attack="flip-update", is_uncorrected=True) > measure_accuracy(seed=1) - 2
+
+
+def test_classes_of_2f_workers_are_learned_as_under_the_mean():
+    expected = measure_accuracy(exclusive_holder_count=4, rule="mean")
+    assert measure_accuracy(exclusive_holder_count=4) > expected - 1.5
+
+
+@mark_known_issue("ACCURACY-7: a colluding shift within the limits costs more than two points")
+def test_colluding_shift_costs_at_most_two_points():
+    expected = measure_accuracy(worker_count=40)
+    assert measure_accuracy(worker_count=40, attack="scaled-split-shift", strength=0.15) > expected - 2
+
+
+@mark_known_issue("ACCURACY-8: attackers with the largest shards cost far more than their absence")
+def test_attackers_with_the_largest_shards_cost_no_more_than_their_absence():
+    expected = measure_accuracy(attack="absent", **LARGEST_SHARDS)
+    assert measure_accuracy(attack="shift-constant", strength=0.1, **LARGEST_SHARDS) > expected - 2
+
+
+@mark_known_issue("ACCURACY-9: attackers that alternate their direction keep their weight")
+def test_alternating_updates_lose_their_weight():
+    fleet = Fleet(20)
+    direction = fleet.draw_sketches(1)
+    for sign in [1, -1] * 20:
+        sketches = fleet.draw_sketches()
+        sketches[:2] = sign * direction
+        result = fleet.compute_weights(sketches + 0.3 * direction[:, ::-1])
+    assert result.weight_fractions[:2].max() < 0.5
+
+
+@mark_known_issue("ACCURACY-10: two classes per worker end far behind synchronization")
+def test_two_classes_per_worker_are_within_a_point_of_synchronization():
+    assert measure_accuracy(class_group_count=10) > measure_accuracy(class_group_count=10, is_baseline=True) - 1
+
+
+@mark_known_issue("ACCURACY-11: a short run ends more than a point behind synchronization")
+def test_short_run_is_within_a_point_of_synchronization():
+    size = {"worker_count": 16, "round_count": 30, "local_steps": 500}
+    assert measure_accuracy(**size) > measure_accuracy(is_baseline=True, learning_rate=0.1, **size) - 1
+
+
+@mark_known_issue("ACCURACY-12: the first commits after a warm start are worse than the initial model")
+def test_warm_start_falls_by_at_most_three_points():
+    with threadpool_limits(1):
+        pretraining = Simulation(Scenario(task="cnn", **SMALL_RUN), AlgorithmSettings())
+        expected = pretraining.run()["accuracy"]
+        scenario = Scenario(task="cnn", **SMALL_RUN | {"round_count": 300})
+        simulation = Simulation(scenario, AlgorithmSettings())
+        simulation.model[:], simulation.statistics[:] = pretraining.model, pretraining.statistics
+        accuracies = []
+        for _ in range(15):
+            simulation.run_round()
+            accuracies.append(simulation.evaluate()["accuracy"])
+    assert min(accuracies) > expected - 3
+
+
+@mark_known_issue("ACCURACY-13: classes that at most f workers hold can be lost")
+def test_classes_of_f_workers_are_learned_as_under_the_mean():
+    expected = run_simulation(exclusive_holder_count=2, rule="mean")["worst_class_accuracy"]
+    assert run_simulation(exclusive_holder_count=2)["worst_class_accuracy"] > expected - 5
+
+
+@mark_known_issue("ACCURACY-13: a tensor that at most f workers train never changes")
+def test_tensor_of_f_workers_has_weight():
+    fleet = Fleet(20)
+    squared_norms = np.c_[np.ones(20), 1e-4 * (np.arange(20) < 2)]
+    assert fleet.compute_weights(fleet.draw_sketches(), squared_norms=squared_norms).weights[:2, 1].min() > 0.01
+
+
+@mark_known_issue("ACCURACY-14: a backdoor passes the filter")
+def test_backdoor_is_not_learned():
+    success = run_simulation(attack="backdoor", strength=0.1)["backdoor_success"]
+    assert success < run_simulation()["backdoor_success"] + 10
+
+
+@mark_known_issue("ACCURACY-15: with one second moment per tensor, a sparse embedding steps far beyond the rate")
+def test_step_of_an_embedding_row_is_bounded():
+    embedding = torch.nn.Embedding.from_pretrained(torch.zeros(10_000, 4), freeze=False)
+    optimizer = torch.optim.Adam(embedding.parameters(), lr=1.0)
+    for step_index in range(98):
+        optimizer.zero_grad()
+        embedding(torch.tensor(0)).sum().backward()
+        previous = embedding.weight.detach().clone()
+        optimizer.step()
+        average_second_moments(optimizer, {embedding.weight}, step_index)
+    assert (embedding.weight - previous).abs().max() < 3.2  # Adam's bound, (1 - beta1) / sqrt(1 - beta2)
