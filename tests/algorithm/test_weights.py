@@ -352,3 +352,12 @@ def test_state_of_an_earlier_release_is_continued():
     fleet.state = rows.ravel()
     assert fleet.compute_weights(fleet.draw_sketches()).weight_fractions[-1] <= TRUST_RECOVERY + 1e-6
     assert FilterState(fleet.state, 20).aggregate_count == 78
+
+
+def test_dominant_shard_that_the_others_oppose_keeps_its_weight():
+    fleet = Fleet()
+    for _ in range(40):
+        sketches = fleet.draw_sketches() + 0.15 * fleet.draw_sketches(1)
+        sketches[:2] *= -1
+        trust = fleet.compute_weights(sketches, shard_weights=np.r_[30, np.ones(99)]).weight_fractions
+    assert trust[0] > 0.5 and trust[1] < 0.05

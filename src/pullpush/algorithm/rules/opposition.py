@@ -6,7 +6,8 @@ with the sum of the others on average, and a reversed one a negative cosine. See
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.rules.interface import RuleInputs
 
 AGREEMENT_DECAY = 0.98
 TRUST_RANGE = (-0.5, -0.2)
@@ -16,15 +17,18 @@ RECOVERY_RANGE = (-0.1, 0.2)
 MIN_SIGNAL_RATIO = 0.6
 """Trust changes only while all but 2f workers reach this multiple of the median agreement. As the learning rate
 vanishes, honest updates stop agreeing."""
+MAX_WEIGHT_RATIO = 3.0
+"""A worker above this multiple of the mean weight is exempt. The model follows its data, so the others oppose it."""
 _SUPPORT_FACTOR = 2.0
 _MIN_TRUST = 1e-3
 
 
-def filter_opposition(rows: Floats, workers: Indices, sketches: Doubles, group_size: int) -> Doubles:
+def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int) -> Doubles:
     """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `rows`.
 
     `rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
     """
+    workers, sketches = inputs.workers, inputs.sketches
     directions = sketches / (np.linalg.norm(sketches, axis=1, keepdims=True) + 1e-100)
     weighted = (1 - rows[workers, 1:]) * directions
     agreements = (directions * (weighted.sum(axis=0) - weighted)).sum(axis=1)
@@ -40,5 +44,6 @@ def filter_opposition(rows: Floats, workers: Indices, sketches: Doubles, group_s
         max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
         rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
     trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)
+    trust[inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()] = 1
     trust[np.argsort(trust, kind="stable")[group_size:]] = 1
     return trust
