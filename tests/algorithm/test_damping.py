@@ -35,3 +35,9 @@ def test_stable_outer_step_keeps_its_rate():
 )
 def test_damping_stops_at_the_gain_of_a_plain_average(rate, momentum, expected):
     assert OuterCoefficients(rate, momentum).damp_rate(0.2) == pytest.approx((expected, momentum))
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 4])
+def test_noise_of_a_small_fleet_is_not_an_oscillation(worker_count):
+    fleet = Fleet(worker_count)
+    assert {fleet.compute_weights(fleet.draw_sketches()).rate_factor for _ in range(50)} == {1}

@@ -1,4 +1,6 @@
-"""The servers commit the damped outer rate, and a run that never settles is degraded."""
+"""The servers commit the damped outer rate."""
+
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -10,12 +12,15 @@ TENSORS = {"weight": np.ones(512, np.float32)}
 
 
 def test_run_whose_updates_keep_reversing_is_damped(tmp_path):
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=40, local_steps=10)) as cluster:
-        with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+    def run_worker(index):
+        with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=index) as worker:
             while current := worker.begin_round():
                 worker.parameters += 0.1 * (-1) ** current.schedule_round
                 worker.finish_round(10, 1.0)
+
+    run = RunSettings(rounds=40, local_steps=10, quorum=2)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster, ThreadPoolExecutor(2) as pool:
+        list(pool.map(run_worker, range(2)))
         with pullpush.Client(cluster.config.path) as client:
-            records = list(client.get_records())
-    rates = [record.commit.outer_rate for record in records if record.round]
+            rates = [record.commit.outer_rate for record in client.get_records() if record.round]
     assert (rates[0], rates[-2], rates[-1]) == (1.3, 0.26, 1.0)

@@ -33,7 +33,10 @@ def compute_rate_factor(
     previous_aggregate, averages, log_factor = np.split(state.damping_row, [-4, -1])
     squared_norm = float(aggregate @ aggregate)
     distances = np.minimum(np.linalg.norm(sketches - aggregate, axis=1), _MAX_RATIO * spread)
-    noise = max(float(shares**2 @ distances**2), 1e-100)
+    # Distances from the updates' own mean understate their noise by this factor. One update alone may be all noise.
+    variance_factor = 1 - float(shares @ shares)
+    noise = float(shares**2 @ distances**2) / variance_factor if variance_factor > 0.25 else squared_norm
+    noise = max(noise, 1e-100)
     excess = squared_norm - noise
     # The median keeps a minority of the updates from setting the reversal.
     reversal = -np.median(sketches @ previous_aggregate)
