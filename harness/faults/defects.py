@@ -15,7 +15,8 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
-from pullpush.server.coordinator import attempt
+from pullpush.server.commit_log.sqlite import SqliteLog
+from pullpush.server.coordinator import attempt, replica_watch
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
 from pullpush.storage import replica_source
@@ -129,6 +130,19 @@ def delay_loading(name):
 
     if name == "replica-0":
         Chain.load = load_late
+
+
+def delay_stepping_down(name):
+    """Widens the time in which a deposed leader has not noticed it."""
+    renew_leadership = SqliteLog.renew_leadership
+
+    async def renew_without_noticing(self, epoch):
+        await renew_leadership(self, epoch)
+        return True
+
+    if name == "coordinator-0":
+        replica_watch.POLL_SECONDS = 1000
+        SqliteLog.renew_leadership = renew_without_noticing
 
 
 def hang_in_long_round(name):

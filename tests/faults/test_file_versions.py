@@ -59,3 +59,12 @@ def test_leaders_own_file_does_not_set_the_pace(tmp_path):
         cluster.give_cluster_file(cluster.config.document, *cluster.get_names("coordinator"))
         cluster.save_cluster_file(stale)
         cluster.wait_until(lambda: (head := client.get_head()).commit.schedule_round > head.round, "rounds are skipped")
+
+
+def test_leaders_own_file_revokes_no_worker(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        stale = replace_run(cluster.config.document, revoked_workers=(3,))
+        cluster.give_cluster_file(stale, *cluster.get_names("coordinator"))
+        cluster.start(*cluster.processes)
+        cluster.wait_for_rounds(3)
+        assert client.get_head().revoked == ()

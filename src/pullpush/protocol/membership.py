@@ -38,6 +38,8 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     replicas: tuple[str, ...]
     """Their names, sorted."""
     has_default_quorum: bool = False
+    revoked_workers: tuple[int, ...] = ()
+    """Those of `run.revoked_workers`, sorted."""
     pacing: Pacing | None = None
     """Earlier releases stored none."""
     file_version: FileVersion | None = None
@@ -53,6 +55,7 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
             shard_sizes=tuple(config.shard_sizes) if has_shard_sizes else (),
             quorum=config.quorum,
             replicas=tuple(sorted(replica.name for replica in config.get_servers("replica"))),
+            revoked_workers=tuple(sorted(config.revoked_workers)),
             has_default_quorum=run.quorum is None,
             pacing=Pacing(run.finish_by and run.finish_by.astimezone(UTC), run.deadline_seconds, run.min_local_steps),
         )

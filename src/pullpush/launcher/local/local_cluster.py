@@ -17,6 +17,7 @@ from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
 from pullpush.launcher.processes import stop_processes
 from pullpush.launcher.topology import create_server_process, plan_servers
+from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.sockets import is_listening
@@ -51,12 +52,12 @@ def has_stored_final_round(config: Config) -> bool:
     """Returns whether a majority of a local run's replicas hold the final record."""
     stores = list_replica_stores(config)
     last_round = max(store.find_last_round() for store in stores)
-    final_records = []
+    final_records = {}
     for store in stores:
         with contextlib.suppress(IntegrityError):
             if (record := store.read_record(last_round)).commit.is_final:
-                final_records.append(record)
-    return len(final_records) >= config.replica_majority
+                final_records[store.directory.name] = record
+    return any(ReplicaSets.from_record(record, config).has_majority(final_records) for record in final_records.values())
 
 
 class LocalCluster:

@@ -1,7 +1,6 @@
 """The commit: the commit log decides a record, and a majority of the replicas store it."""
 
 import asyncio
-import time
 
 from pullpush.concurrency import RETRY_SECONDS
 from pullpush.config import Config
@@ -13,9 +12,6 @@ from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.commit_log.interface import CommitLog, DeposedError
 from pullpush.server.coordinator.replica_group import ReplicaGroup
-
-MIN_LOG_RESTART_SECONDS = 1.0
-"""The log cannot be rolled back and answer again in less than an election timeout."""
 
 
 async def commit_record(
@@ -33,12 +29,10 @@ async def commit_record(
     """
     request = CommitRequest(record, log_id or log.registered_id)
     await _swap_head(log, epoch, parent, record)
-    swapped_at = time.monotonic()
-    await replicas.call_majority(ReplicaSets.from_record(record, config), routes.COMMIT, lambda _: request)
-    if time.monotonic() - swapped_at > MIN_LOG_RESTART_SECONDS:
-        # The first replica to acknowledge may have lost its disk meanwhile. It then catches up to the log, so the log
-        # must still have the record. The swap succeeds if it does.
-        await _swap_head(log, epoch, parent, record)
+    # A replica can acknowledge, lose its disk and catch up from peers that have not stored the record yet. When it
+    # acknowledges for the second time, they have.
+    for _ in range(2):
+        await replicas.call_majority(ReplicaSets.from_record(record, config), routes.COMMIT, lambda _: request)
 
 
 async def _swap_head(log: CommitLog, epoch: int, parent: Record | None, record: Record) -> None:

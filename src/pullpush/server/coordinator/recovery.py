@@ -136,7 +136,7 @@ async def recover_run(
         first_commit=first.commit,
         head=head,
         rule_state=rule_state,
-        revoked=view.revoked.union(revoked, head.revoked, config.revoked_workers),
+        revoked=view.revoked.union(revoked, head.revoked, membership.revoked_workers),
         membership=membership,
         resumption=view.resumption,
     )

@@ -55,7 +55,7 @@ class ReplicaGroup:
             if earlier:  # A slow replica finishes preparing before it gets the commit.
                 await asyncio.wait(earlier, timeout=STRAGGLER_SECONDS)
                 earlier.clear()
-                if asyncio.current_task() not in self._calls[name][-2:]:
+                if asyncio.current_task() not in self._calls[name][-3:]:
                     return  # It is a round behind, and a later call makes it catch up.
             while True:
                 try:

@@ -23,6 +23,7 @@ from pullpush.server.coordinator.recovery import RunState, recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.status import PAUSE_SECONDS
+from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
 from pullpush.storage.replica_source import ReplicaSource
@@ -222,7 +223,7 @@ class Coordinator(Service):
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:
         if self._leader or not self._is_elected:
-            return self._get_leader().get_status()
+            return await read_confirmed_status(self._get_leader())
         state: RunStateName = "paused" if time.monotonic() > self._paused_at else "starting"
         return RunStatus(
             leader=self.name,

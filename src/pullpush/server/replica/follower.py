@@ -54,6 +54,9 @@ class Follower:
         self._proven_sets: ReplicaSets | None = None
         self._proposal = MembershipProposal(self._store.directory, service.config)
         self.is_ready = False
+        self.log_outage_count = 0
+        """How often an etcd member has reported that the log may be rolled back."""
+        self._observed_outage_count = 0
         self._is_diverged = False
         self._is_resume_requested = False
         self.problem: str | None = "starting"
@@ -126,6 +129,7 @@ class Follower:
         if not chain.is_loaded:
             await self.change_chain(chain.load)
             self._loaded_at = time.monotonic()
+        self._observed_outage_count = self.log_outage_count
         self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
         log_id = self._log_id
         peers, (logged, logged_revoked, registered_id) = await asyncio.gather(self._peers.read_view(), self._read_log())
@@ -221,6 +225,8 @@ class Follower:
         await chain.changed.wait_until(lambda: chain.head_round >= target.round, 0.5 if self.is_ready else 0)
 
         async def advance_to_target() -> None:
+            if target != view.newest_head and self._observed_outage_count != self.log_outage_count:
+                raise UnavailableError(f"the commit log may have lost round {target.round} since it was read")
             self.check_log(view.statuses[self._service.name].log_id)
             await self.advance_chain(target)
 

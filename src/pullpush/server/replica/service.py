@@ -92,6 +92,7 @@ class Replica(Service):
     async def _handle_log_outage(self, call: Call, _: None) -> ReplicaStatus:
         async with self._chain.lock:  # The status must include a record that is being stored.
             self._is_log_confirmed = False
+            self._follower.log_outage_count += 1
             return self._follower.get_status()
 
     async def _handle_adopt_log(self, call: Call, log_id: LogId) -> bool:
@@ -166,9 +167,12 @@ class Replica(Service):
             # A paused leader may deliver a record that the log has lost since, and other replicas rely on the log.
             if not self._is_log_confirmed:
                 logged = await self._log.read_head()
-                if logged is None or logged.position < record.position:
+                if logged is None or (logged != record and logged.position <= record.position):
                     raise RefusedError("conflict", f"the commit log no longer has round {record.round}")
-                self._is_log_confirmed = True
+                # A lost record can only be a child of the head, so only a new head rules it out.
+                is_new_head = logged.round > self._chain.head_round
+                await self._follower.advance_chain(logged)
+                self._is_log_confirmed = is_new_head
             await self._follower.advance_chain(record)
 
         await self._follower.change_chain(commit)

@@ -1,0 +1,46 @@
+"""Keeps a leader that has been deposed without knowing it from reporting an old round."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from pullpush.concurrency import start_task
+from pullpush.errors import UnavailableError
+from pullpush.protocol.messages import RunStatus
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.coordinator.leader import Leader
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
+
+_TIMEOUT_SECONDS = 0.6 * STATUS_TIMEOUT_SECONDS
+
+
+async def read_confirmed_status(leader: Leader) -> RunStatus:
+    """Returns the leader's status, without a head if neither the replicas nor the log confirm the term in time.
+
+    Raises UnavailableError if either shows that the term has ended.
+    """
+    term = leader.term
+    view = ReplicaView(term.config, {})
+
+    def is_conclusive(partial_view: ReplicaView) -> bool:
+        nonlocal view
+        view = partial_view
+        return view.has_majority(term.knows_head)
+
+    async def read_leadership() -> bool | None:
+        with contextlib.suppress(UnavailableError):
+            return await term.log.is_leading(term.epoch)
+        return None
+
+    leadership = start_task(read_leadership())
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
+            if not is_conclusive(await term.source.read_view(is_enough=is_conclusive)):
+                await asyncio.shield(leadership)
+    is_leading = leadership.result() if leadership.done() else None
+    if is_leading or view.has_majority(term.knows_head):
+        return leader.get_status()
+    if is_leading is False or view.has_majority():
+        raise UnavailableError(f"epoch {term.epoch} has ended")
+    return replace(leader.get_status(), head=None)

@@ -1,0 +1,94 @@
+"""A record or an acknowledgement that was delayed across a loss of the log or of a disk does not count."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+from pullpush.config import RunSettings
+from pullpush.errors import RefusedError, UnavailableError
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.protocol.log_id import NO_LOG_ID
+from pullpush.protocol.messages import CommitRequest
+from pullpush.server.commit_log.sqlite import SqliteLog
+from pullpush.server.coordinator.commit import commit_record
+from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.replica.service import Replica
+from pullpush.storage.store import Store
+
+STORED_RUN = Store(Path(__file__).parents[1] / "inspection" / "stored_run")
+PARENT, RECORD = map(STORED_RUN.read_record, (5, 6))
+
+
+@pytest.fixture
+def config(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=20) as cluster:
+        yield cluster.config
+
+
+def run_with_replica(config, scenario):
+    """Gives `scenario` a ready replica that has stored PARENT and prepared RECORD. Returns its last stored round."""
+    store = Store(config.get_data_directory("replica-0"))
+    shutil.copytree(STORED_RUN.directory, store.directory)
+    store.get_path(RECORD.round, "record").unlink()
+
+    async def run_scenario():
+        replica = Replica(config, "replica-0")
+        await replica._chain.load()
+        replica._follower.is_ready = True
+        try:
+            await scenario(replica)
+        finally:
+            await replica.transport.close()
+
+    asyncio.run(run_scenario())
+    return store.find_last_round()
+
+
+def test_restored_head_does_not_confirm_a_paused_leaders_record_that_the_log_lost(config):
+    async def deliver_late_commit(replica):
+        await replica._handle_log_outage(None, None)
+        epoch = await replica._log.acquire_leadership("coordinator-1", set())
+        await replica._log.swap_head(epoch, None, PARENT)
+        await replica._handle_commit(None, CommitRequest(PARENT, NO_LOG_ID))
+        with pytest.raises(RefusedError, match="no longer has round 6"):
+            await replica._handle_commit(None, CommitRequest(RECORD, NO_LOG_ID))
+
+    assert run_with_replica(config, deliver_late_commit) == PARENT.round
+
+
+def test_replica_does_not_store_a_head_that_it_read_before_the_log_was_rolled_back(config):
+    async def synchronize_across_outage(replica):
+        async def read_head_before_outage():
+            await replica._handle_log_outage(None, None)
+            return RECORD
+
+        replica._log.read_head = read_head_before_outage
+        with pytest.raises(UnavailableError, match="may have lost round 6"):
+            await replica._follower._synchronize_chain()
+
+    assert run_with_replica(config, synchronize_across_outage) == PARENT.round
+
+
+def test_acknowledgement_of_a_replica_that_then_loses_its_disk_does_not_make_a_majority(config):
+    holders = set()
+
+    class Transport:
+        async def call(self, name, *arguments, **options):
+            if name == "replica-2":
+                raise UnavailableError("replica-2 is unreachable")
+            if name == "replica-1" and name not in holders:
+                while not holders:
+                    await asyncio.sleep(0)
+                holders.clear()  # replica-0 loses its disk after its acknowledgement.
+            holders.add(name)
+            return True
+
+    async def commit():
+        log = SqliteLog(config.resolve_path("log.sqlite"))
+        epoch = await log.acquire_leadership("coordinator-0", set())
+        await commit_record(config, log, ReplicaGroup(Transport()), epoch, None, RECORD)
+
+    asyncio.run(commit())
+    assert holders == {"replica-0", "replica-1"}
