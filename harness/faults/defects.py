@@ -15,7 +15,6 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
-from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator import attempt, replica_watch
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
@@ -29,13 +28,20 @@ def skip_fsync(name):
     os.fsync = lambda descriptor: None
 
 
+def _ignore_lost_lease():
+    renew_leadership = EtcdLog.renew_leadership
+
+    async def renew_without_noticing(self, epoch):
+        await renew_leadership(self, epoch)
+        return True
+
+    EtcdLog.renew_leadership = renew_without_noticing
+
+
 def skip_fencing(name):
     """A deposed leader goes on, and the log and the replicas take whichever record arrives last."""
     advance = Chain.advance_head
     post = EtcdLog._post
-
-    async def confirm_lease(*arguments):
-        return True
 
     async def post_without_fence(self, path, body, *arguments):
         is_commit = "failure" in body
@@ -47,7 +53,7 @@ def skip_fencing(name):
             return self.store.write_record(target)
         await advance(self, target)
 
-    EtcdLog.renew_leadership = confirm_lease
+    _ignore_lost_lease()
     EtcdLog._post = post_without_fence
     Chain.advance_head = overwrite_record
     replica_source.check_parent = lambda parent, commit: None
@@ -134,15 +140,9 @@ def delay_loading(name):
 
 def delay_stepping_down(name):
     """Widens the time in which a deposed leader has not noticed it."""
-    renew_leadership = SqliteLog.renew_leadership
-
-    async def renew_without_noticing(self, epoch):
-        await renew_leadership(self, epoch)
-        return True
-
     if name == "coordinator-0":
         replica_watch.POLL_SECONDS = 1000
-        SqliteLog.renew_leadership = renew_without_noticing
+        _ignore_lost_lease()
 
 
 def hang_in_long_round(name):

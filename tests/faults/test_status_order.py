@@ -14,10 +14,10 @@ from pullpush.launcher.local.local_cluster import has_stored_final_round
 
 def test_deposed_leader_reports_no_old_round(tmp_path):
     with (
-        FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, defects=[defects.delay_stepping_down]) as cluster,
+        FaultCluster(tmp_path, workers_per_site=1, defects=[defects.delay_stepping_down]) as cluster,
         Client(cluster.config.path) as client,
     ):
-        cluster.start("coordinator-0", *cluster.get_names("replica", "aggregator", "reader"))
+        cluster.start("coordinator-0", *cluster.get_names("etcd", "replica", "aggregator", "reader"))
         cluster.get_leader()
         cluster.pause("coordinator-0")
         cluster.start("coordinator-1", *cluster.get_names("worker"))
