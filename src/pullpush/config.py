@@ -32,6 +32,11 @@ Count = Annotated[int, Meta(ge=1)]
 _HOST_NAME_PATTERN = re.compile(r"(?=.{1,254}\Z)\w[\w-]{0,62}(\.[\w-]{1,63})*\.?", re.ASCII)
 _IP_ADDRESS_PATTERN = re.compile(r"[\d.]+|[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
 _WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]*", re.ASCII)  # It names a bundle's directory.
+_FIRST_RELEASE_DEFAULTS: tuple[dict[str, Any], ...] = (
+    {"outer_rate": 1.3, "outer_momentum": 0.85},
+    {"drift_gain": 0.3, "drift_decay": 0.94},
+    {"second_moment": "tensor"},
+)
 
 
 class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -254,8 +259,14 @@ def _is_valid_host(host: str) -> bool:
 def _upgrade_keys(document: dict[str, Any]) -> dict[str, Any]:
     """Translates the keys that the cluster file of a stored run may have from an earlier release."""
     algorithm = document.get("algorithm")
-    if isinstance(algorithm, dict) and algorithm.pop("freeze_batch_norm_at", None) == 1:
+    if not isinstance(algorithm, dict) or "freeze_batch_norm_at" not in algorithm:
+        return document
+    if algorithm.pop("freeze_batch_norm_at") == 1:
         algorithm.setdefault("batch_norm", "local")
+    # Release 0.1.0 wrote its defaults out. A stored run keeps them through its manifest; a new one must not get them.
+    for defaults in _FIRST_RELEASE_DEFAULTS:
+        if all(algorithm.get(name) == value for name, value in defaults.items()):
+            algorithm.update(dict.fromkeys(defaults, AUTO))
     return document
 
 

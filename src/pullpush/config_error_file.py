@@ -6,6 +6,7 @@ file is written when the error is created, because Hydra and `multiprocessing` c
 
 import atexit
 import contextlib
+import functools
 import os
 import sys
 import traceback
@@ -14,6 +15,9 @@ from contextvars import ContextVar
 from pathlib import Path
 
 CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
+CONTRIBUTION_SUFFIX = ".contributed"
+EMPTY_SHARD_CAUSE = "its shard is empty, or smaller than one batch with drop_last=True"
+"""Ends the message of the one ConfigError that concerns a single worker's data, not the script."""
 
 _is_recording = ContextVar("is_recording", default=True)
 
@@ -26,6 +30,14 @@ def record_config_error(message: str) -> None:
             Path(path).write_text(message, "utf-8", "backslashreplace")
         atexit.unregister(_remove_if_handled)
         atexit.register(_remove_if_handled, Path(path), message)
+
+
+@functools.cache
+def record_contribution() -> None:
+    """Tells the launcher, once per process, that a round includes its work. A later crash is then no crash loop."""
+    if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
+        with contextlib.suppress(OSError):
+            Path(path).with_suffix(CONTRIBUTION_SUFFIX).touch()
 
 
 @contextlib.contextmanager

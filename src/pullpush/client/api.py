@@ -41,8 +41,8 @@ class Client:
     that this client has read before raises IntegrityError. Use a client from one thread at a time.
     """
 
-    def __init__(self, path: str | PathLike[str], *, timeout_seconds: float = 30) -> None:
-        self._reader = RunReader(Path(path), timeout_seconds)
+    def __init__(self, path: str | PathLike[str] | Config, *, timeout_seconds: float = 30) -> None:
+        self._reader = RunReader(path if isinstance(path, Config) else Path(path), timeout_seconds)
         self._models = ModelLoader(self._reader)
 
     def __enter__(self) -> Self:
@@ -176,7 +176,11 @@ class Client:
         with contextlib.suppress(UnavailableError):
             status = self.get_status()
             return status.reason if status.state == "failed" else None
-        return read_failure_file(self.config.path.parent) if self.config else None
+        if not (config := self.config) or not read_failure_file(config):
+            return None
+        with contextlib.suppress(UnavailableError):  # A head after the failure removes the file.
+            self._reader.run_coroutine(self._reader.read_head(None))
+        return read_failure_file(config)
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Returns each replica's status, or None for one that does not answer."""

@@ -15,6 +15,7 @@ from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.storage.archive import check_archive_index
 from pullpush.storage.directory_source import DirectorySource
+from pullpush.storage.failure_file import remove_outdated_failure_file
 from pullpush.storage.head import MinorityHeadError, read_live_head, read_newest_majority_record, read_stored_head
 from pullpush.storage.record_chain import RecordChain
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
@@ -30,11 +31,11 @@ _logger = logging.getLogger(__name__)
 class RunReader:
     """Reads from the replicas while they answer, and otherwise from the directories on this machine."""
 
-    def __init__(self, path: Path, timeout_seconds: float) -> None:
-        self.path = path
+    def __init__(self, path: Path | Config, timeout_seconds: float) -> None:
+        self.path = path.path if isinstance(path, Config) else path
         self._timeout_seconds = timeout_seconds
         self._transport: Transport | None = None
-        self._first_config = None if self.path.is_dir() else Config.load(path)
+        self._first_config = path if isinstance(path, Config) else None if path.is_dir() else Config.load(path)
         self._source: Source = DirectorySource(self.stores)
         self._head: Record | None = None
         self._chain = RecordChain()
@@ -164,6 +165,8 @@ class RunReader:
                 await asyncio.to_thread(check_archive_index, self.stores[0])
             head, source = await asyncio.to_thread(read_stored_head, self.stores, is_archive=not self.config)
         await self._chain.accept_head(source, head)
+        if config := self.config:
+            remove_outdated_failure_file(config.path.parent, head.round)
         self._head = head
         self._source = source
         return head

@@ -53,6 +53,6 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
         fleet = ManagedProcess("workers", command, log_path, environment)
         summary = run.execute([fleet], {"attackers": list(range(attacker_count))})
         report_path = options.directory / "report.html"
-        with Client(path) as client:
+        with Client(run.config) as client:
             write_report(client, RunFiles.locate(path), report_path)
     return summary | {"report": str(report_path)}

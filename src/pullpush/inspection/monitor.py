@@ -17,11 +17,12 @@ from pullpush.inspection.console import console, print_message
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.records import Record
-from pullpush.storage.failure_file import remove_failure_file, write_failure_file
+from pullpush.storage.failure_file import read_failure_file, remove_failure_file, write_failure_file
 
 _EVENT_TIMEOUT_SECONDS = 0.05
 _STATUS_INTERVAL_SECONDS = 0.5
 _STALL_SECONDS = 10.0
+_SERVER_START_SECONDS = 20.0
 _LISTED_WORKER_COUNT = 4
 
 
@@ -36,6 +37,7 @@ class RunMonitor:
         self._events: queue.SimpleQueue[Record | RunStatus | str | Exception] = queue.SimpleQueue()
         self._is_closed = threading.Event()
         self._model_hashes: dict[int, str] = {}
+        self._failed_round: int | None = None
         self._accuracy_text = ""
         self._reason = "starting"
         self._reported_at = time.monotonic()
@@ -50,7 +52,6 @@ class RunMonitor:
         self._task = self._progress.add_task("starting", total=config.run.rounds)
 
     def __enter__(self) -> Self:
-        remove_failure_file(self.config.path.parent)
         self._progress.start()
         for function in (self._follow_commits, self._poll_status):
             threading.Thread(target=self._run_reader, args=[function], daemon=True).start()
@@ -59,7 +60,9 @@ class RunMonitor:
     def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
         self._is_closed.set()
         if isinstance(error, RunFailedError | CrashLoopError | WorkerConfigError):
-            write_failure_file(self.config.path.parent, str(error).removeprefix("the run failed: ").splitlines()[0])
+            reason = str(error).removeprefix("the run failed: ").splitlines()[0]
+            if self._failed_round is not None or reason != read_failure_file(self.config):
+                write_failure_file(self.config.path.parent, reason, self._failed_round)
         if console.is_terminal:
             self._progress.stop()
 
@@ -88,8 +91,12 @@ class RunMonitor:
         if isinstance(event, RunStatus):
             self.revoked = event.revoked
             if event.state == "failed":
+                self._failed_round = event.head.round if event.head else self.head.round if self.head else 0
                 raise RunFailedError(f"the run failed: {event.reason}")
         if isinstance(event, Record):
+            if self.head or event.commit.is_final:
+                with contextlib.suppress(OSError):
+                    remove_failure_file(self.config.path.parent)
             self.head = event
             self._reported_at = time.monotonic()
             self._model_hashes[event.round] = event.commit.model_hash
@@ -124,22 +131,32 @@ class RunMonitor:
 
     def _run_reader(self, function: Callable[[Client], None]) -> None:
         try:
-            with Client(self.config.path) as client:
+            with Client(self.config) as client:
                 function(client)
         except Exception as error:
             self._events.put(error)
 
     def _follow_commits(self, client: Client) -> None:
+        next_round = None
         while not self._is_closed.is_set():
-            with contextlib.suppress(UnavailableError):
-                for record in client.follow_commits(client.get_head().round):
+            with contextlib.suppress(UnavailableError, RunFailedError):  # `_poll_status` reports a failure.
+                for record in client.follow_commits(next_round or client.get_head().round):
                     self._events.put(record)
+                    next_round = record.round + 1
                 return
 
     def _poll_status(self, client: Client) -> None:
+        started_at = time.monotonic()
+        is_resumed = False
         while not self._is_closed.wait(_STATUS_INTERVAL_SECONDS):
             self.config = client.config or self.config  # The operator may add workers or move finish_by.
             try:
                 self._events.put(client.get_status())
+                is_resumed = True
             except (UnavailableError, RefusedError):
                 self._events.put("waiting for a coordinator to lead")
+            # An earlier failure stands unless servers start, which they may do just after this command.
+            if is_resumed or time.monotonic() < started_at + _SERVER_START_SECONDS:
+                continue
+            if (failure := read_failure_file(self.config)) and not any(client.get_replica_statuses().values()):
+                raise RunFailedError(f"the run failed: {failure}")

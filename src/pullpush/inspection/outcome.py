@@ -5,13 +5,13 @@ from pathlib import Path
 from typing import Any
 
 from pullpush.errors import DegradedRunError, OverdueError
-from pullpush.storage.failure_file import write_failure_file
+from pullpush.storage.failure_file import OVERDUE_REASON, write_failure_file
 
 
 def check_run_outcome(summary: Mapping[str, Any], output_directory: Path) -> None:
     """Raises OverdueError, after writing the failure file, or DegradedRunError."""
     if not summary["is_final"]:
-        write_failure_file(output_directory, "finish_by passed before the last round")
+        write_failure_file(output_directory, OVERDUE_REASON)
         raise OverdueError(
             f"finish_by passed before the last round, so the model is that of round {summary['rounds']}; "
             "resume with a later finish_by to complete the schedule"

@@ -66,6 +66,11 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
             return overview, None
     with contextlib.suppress(UnavailableError):
         head = client.get_head()
+        if config and not overview.leader and overview.state == "failed" and not read_failure_file(config):
+            overview.state, overview.reason = (
+                "no-leader",
+                "no coordinator leads the run",
+            )  # The head is after the failure.
         if head.round >= (overview.round or 0):
             overview.round = head.round
             overview.model_hash = head.commit.model_hash
@@ -104,7 +109,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> No
         try:
             overview.leader = client.get_status()
         except UnavailableError as error:
-            failure = read_failure_file(config.path.parent)
+            failure = read_failure_file(config)
             overview.state = "failed" if failure else "no-leader"
             overview.reason = failure or str(error)
     health = pending_health.result()

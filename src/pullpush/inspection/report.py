@@ -22,7 +22,9 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
     """
     if not overwrite and path.exists() and not _is_replaceable(path, client.get_manifest().run_id):
         raise ConfigError(f"{path} exists and is not a report of this run, so it is not replaced; move it")
-    statistics = RunStatistics.read_all_rounds(client, files.load_worker_sites())
+    statistics = RunStatistics.read_all_rounds(
+        client, client.config.worker_sites if client.config else files.load_worker_sites()
+    )
     write_durably(path, [render_report(statistics, files).encode()])
     return summarize_statistics(statistics)
 

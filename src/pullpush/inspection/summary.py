@@ -103,7 +103,9 @@ def write_run_outputs(client: Client, output_directory: Path, extra_fields: Mapp
     The client's cluster file gives the sites, and its evaluations the accuracy. `extra_fields` joins the summary.
     """
     files = RunFiles.locate(client.config.path if client.config else output_directory)
-    statistics = RunStatistics.read_all_rounds(client, files.load_worker_sites())
+    statistics = RunStatistics.read_all_rounds(
+        client, client.config.worker_sites if client.config else files.load_worker_sites()
+    )
     check_output_files(output_directory, statistics.records)
     head = client.export(output_directory / MODEL_FILE_NAME, statistics.records[-1].round)
     write_rounds_file(output_directory, statistics.rounds)

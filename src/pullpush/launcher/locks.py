@@ -28,11 +28,26 @@ def hold_lock(path: Path, holder: str) -> Iterator[None]:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise ConfigError(f"{holder} is already running and holds {path}") from None
-        file.truncate(0)
         with contextlib.suppress(OSError):  # Servers must start on a full disk too.
-            os.write(file.fileno(), f"{os.getpid()} {socket.gethostname()}".encode())
+            _record_holder(path, file.fileno())
         with pin_path(path):
             yield
+
+
+def _record_holder(path: Path, descriptor: int) -> None:
+    """Writes the pid and the machine to the lock file or, without a free block, into the name of an empty file."""
+    os.ftruncate(descriptor, 0)
+    for holder_path in _list_holder_files(path):
+        holder_path.unlink()
+    holder = f"{os.getpid()} {socket.gethostname()}"
+    try:
+        os.write(descriptor, holder.encode())
+    except OSError:
+        path.with_name(f"{path.name} {holder}").touch()
+
+
+def _list_holder_files(path: Path) -> list[Path]:
+    return list(path.parent.glob(f"{path.name} *"))
 
 
 def stop_lock_holder(path: Path) -> bool:
@@ -41,7 +56,8 @@ def stop_lock_holder(path: Path) -> bool:
         with contextlib.suppress(BlockingIOError):
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return False
-        pid, _, machine = file.read().partition(" ")
+        holders = (holder_path.name.removeprefix(f"{path.name} ") for holder_path in _list_holder_files(path))
+        pid, _, machine = (file.read() or next(holders, "")).partition(" ")
         if machine != socket.gethostname():
             raise ConfigError(f"{path} is held by a process on {machine or 'an unknown machine'}; stop it there")
         os.kill(int(pid), signal.SIGTERM)

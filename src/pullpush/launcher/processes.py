@@ -9,21 +9,46 @@ import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE
+from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX
 from pullpush.errors import ConfigError, WorkerConfigError
 
 STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
 _LOG_TAIL_BYTES = 8192
 
-# Leads a child's process group. Its `read` returns once this process has exited, even by SIGKILL.
-_GUARD_COMMAND = ("/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0")
+# Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
+# process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
+_GUARD_SCRIPT = """
+trap '' HUP INT TERM
+list_tree() { echo "$1 -$1"; for child in $(cat /proc/$1/task/*/children); do list_tree "$child"; done; }
+read pid <&1 && cd "/proc/$pid" || cd /
+read line
+read fields < stat && kill -s KILL $(list_tree "$pid")
+kill -s KILL 0
+"""
 
 
 @functools.cache
 def _get_guard_pipe() -> int:
     """Returns the read end of a pipe whose write end stays open for the life of this process."""
     return os.pipe()[0]
+
+
+def _list_process_tree(pid: int) -> list[int]:
+    """Returns `pid` and, on Linux, its descendants."""
+    pids = [pid]
+    with contextlib.suppress(OSError):
+        for thread_directory in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                for child in (thread_directory / "children").read_text().split():
+                    pids += _list_process_tree(int(child))
+    return pids
+
+
+def _signal_groups(group_ids: Collection[int], number: int) -> None:
+    for group_id in group_ids:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.killpg(group_id, number)
 
 
 class ManagedProcess:
@@ -48,6 +73,7 @@ class ManagedProcess:
         self.niceness = niceness
         self._process: subprocess.Popen[bytes] | None = None
         self._guard: subprocess.Popen[bytes] | None = None
+        self._terminated_pids: set[int] = set()
         self._log_offset = 0
         self._config_error_path: Path | None = None
 
@@ -64,13 +90,16 @@ class ManagedProcess:
 
     def get_exit_code(self) -> int | None:
         """Returns the exit code of the latest start, which is negative after a signal, or None if there is none."""
-        return self._process.poll() if self._process else None
+        if self._process and self._process.returncode is None and self._process.poll() is not None:
+            _signal_groups([self.pid], signal.SIGKILL)  # The children of a killed wrapper, before its pid is reused.
+        return self._process.returncode if self._process else None
 
     def start(self) -> None:
         """Starts the command, after killing whatever an earlier start left."""
         self.kill()
         if self._config_error_path:
             self._config_error_path.unlink(missing_ok=True)
+            self._config_error_path.with_suffix(CONTRIBUTION_SUFFIX).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
             if self.log_path:
@@ -78,8 +107,15 @@ class ManagedProcess:
                 log = stack.enter_context(self.log_path.open("ab"))
                 self._log_offset = log.tell()
             null = subprocess.DEVNULL
+            pid_reader, pid_writer = os.pipe()
+            stack.callback(os.close, pid_reader)
+            stack.callback(os.close, pid_writer)
             self._guard = subprocess.Popen(
-                _GUARD_COMMAND, stdin=_get_guard_pipe(), stdout=null, stderr=null, process_group=0
+                ["/bin/sh", "-c", _GUARD_SCRIPT],
+                stdin=_get_guard_pipe(),
+                stdout=pid_reader,
+                stderr=null,
+                process_group=0,
             )
             try:
                 self._process = subprocess.Popen(
@@ -93,12 +129,19 @@ class ManagedProcess:
             except OSError as error:
                 self.kill()
                 raise ConfigError(f"cannot start {self.command[0]!r}: {error.strerror}") from None
+            os.write(pid_writer, f"{self.pid}\n".encode())
         if self.niceness:
-            os.setpriority(os.PRIO_PGRP, self._guard.pid, os.getpriority(os.PRIO_PROCESS, 0) + self.niceness)
+            for group_id in (self._guard.pid, self.pid):
+                with contextlib.suppress(ProcessLookupError):
+                    os.setpriority(os.PRIO_PGRP, group_id, os.getpriority(os.PRIO_PROCESS, 0) + self.niceness)
 
     def send_signal(self, number: int) -> None:
         """Signals the command and its descendants; SIGSTOP and SIGCONT pause and resume them."""
         if self._guard:
+            # A wrapper such as `timeout` starts a process group of its own, and may outlive its parent's SIGTERM.
+            pids = self._terminated_pids.union(_list_process_tree(self.pid) if self.is_running else ())
+            self._terminated_pids = pids if number == signal.SIGTERM else set()
+            _signal_groups(pids, number)
             os.killpg(self._guard.pid, number)
             os.kill(self._guard.pid, signal.SIGCONT)
 
@@ -122,7 +165,8 @@ class ManagedProcess:
         """Returns the last lines that the latest start wrote to the log, for error messages."""
         if not self.log_path:
             return ""
-        with self.log_path.open("rb") as file:
+        lines = []
+        with contextlib.suppress(OSError), self.log_path.open("rb") as file:  # The log may have been rotated.
             file.seek(max(self._log_offset, self.log_path.stat().st_size - _LOG_TAIL_BYTES))
             lines = file.read().decode(errors="replace").splitlines()[-line_count:]
         return "\n".join([f"The end of {self.log_path}:", *(f"  {line}" for line in lines)]) if lines else ""
@@ -132,6 +176,10 @@ class ManagedProcess:
         directory.mkdir(parents=True, exist_ok=True)
         self._config_error_path = directory / f"{self.name}.error"
         self.environment[CONFIG_ERROR_FILE_VARIABLE] = str(self._config_error_path)
+
+    def has_contributed(self) -> bool:
+        """Returns whether a round includes work of the latest start. Requires `collect_config_errors`."""
+        return self._config_error_path is not None and self._config_error_path.with_suffix(CONTRIBUTION_SUFFIX).exists()
 
     def read_config_error(self) -> str | None:
         """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""

@@ -45,6 +45,7 @@ class Supervisor:
     A process is crash-looping after CRASH_LOOP_FAILURE_COUNT failures in a row, and is still restarted. The count
     starts again at `reset_failure_counts`, or when the process has run for `stable_seconds`. A failure finishes the
     process if `should_restart` returns False for its name. `on_failure` gets that name first, and may raise.
+    A failure after which `has_progressed` returns True counts as the first.
     """
 
     def __init__(
@@ -56,10 +57,12 @@ class Supervisor:
         stable_seconds: float = 60.0,
         should_restart: Callable[[str], bool] = lambda _: True,
         on_failure: Callable[[str], None] = lambda _: None,
+        has_progressed: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self._entries = [_Entry(process, time.monotonic()) for process in processes]
         self._should_restart = should_restart
         self._on_failure = on_failure
+        self._has_progressed = has_progressed
         self._report = report
         self._are_servers = are_servers
         self._stable_seconds = stable_seconds
@@ -98,6 +101,8 @@ class Supervisor:
             entry.failure_count = 0
             self._report(entry.last_failure)
             return
+        if self._has_progressed(entry.process.name):
+            entry.failure_count = 0
         delay = min(_FIRST_DELAY_SECONDS * 2 ** min(entry.failure_count, 16), _MAX_DELAY_SECONDS)
         entry.failure_count += 1
         entry.restart_at = time.monotonic() + delay

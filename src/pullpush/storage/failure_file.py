@@ -1,24 +1,45 @@
 """Why `demo`, `run` or `wait` failed: a file beside the cluster file, since the servers do not store that."""
 
 import contextlib
+from datetime import UTC, datetime
 from pathlib import Path
 
+from pullpush.config import Config
 from pullpush.files import write_atomically
 
 FAILURE_FILE_NAME = "failure.txt"
+OVERDUE_REASON = "finish_by passed before the last round"
+_ROUND_PREFIX = "\nlast round: "
 
 
-def write_failure_file(directory: Path, reason: str) -> None:
-    """Tells the run's readers that no more rounds will follow."""
+def write_failure_file(directory: Path, reason: str, last_round: int | None = None) -> None:
+    """Tells the run's readers that no more rounds will follow. A round after `last_round` proves a resumption."""
+    text = reason if last_round is None else f"{reason}{_ROUND_PREFIX}{last_round}"
     with contextlib.suppress(OSError):  # A full disk must not hide the error itself.
-        write_atomically(directory / FAILURE_FILE_NAME, [reason.encode(), b"\n"])
+        write_atomically(directory / FAILURE_FILE_NAME, [text.encode(), b"\n"])
 
 
-def read_failure_file(directory: Path) -> str | None:
-    """Returns the reason for which the run's last launcher failed, if it did."""
+def read_failure_file(config: Config) -> str | None:
+    """Returns the reason for which the run's last launcher failed, unless that was a deadline that has been moved."""
+    reason, _ = _parse_failure_file(config.path.parent)
+    if reason == OVERDUE_REASON and not (config.run.finish_by and config.run.finish_by < datetime.now(UTC)):
+        return None
+    return reason
+
+
+def remove_outdated_failure_file(directory: Path, committed_round: int) -> None:
+    """Removes the file if `committed_round` is after the failure. `server` cannot, since it runs on other hosts."""
+    with contextlib.suppress(OSError):
+        _, last_round = _parse_failure_file(directory)
+        if last_round is not None and committed_round > last_round:
+            remove_failure_file(directory)
+
+
+def _parse_failure_file(directory: Path) -> tuple[str | None, int | None]:
     with contextlib.suppress(FileNotFoundError):
-        return (directory / FAILURE_FILE_NAME).read_text("utf-8").strip()
-    return None
+        reason, _, last_round = (directory / FAILURE_FILE_NAME).read_text("utf-8").strip().partition(_ROUND_PREFIX)
+        return reason, int(last_round) if last_round.isdecimal() else None
+    return None, None
 
 
 def remove_failure_file(directory: Path) -> None:

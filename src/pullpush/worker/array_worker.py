@@ -15,6 +15,7 @@ from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
+from pullpush.config_error_file import record_contribution
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.messages import ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
@@ -175,6 +176,7 @@ class ArrayWorker:
         verified_round = self.verified_commit.round
         if is_included:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
+            record_contribution()
             return Outcome(True)
         self._send_report(WorkerReport("verified", verified_round, discarded_seconds=train_seconds))
         return Outcome(False, refusal or "late")

@@ -1,6 +1,7 @@
 """Turns the options of `pullpush init` into a cluster file."""
 
 import itertools
+import os
 import sys
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -12,10 +13,11 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import Rule
-from pullpush.config import ClusterFile, Config, Name, RunSettings, WorkerGroup
+from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
-from pullpush.files import create_directory
+from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES
+from pullpush.launcher.deploy.bundles import RUN_ID_FILE_NAME
 from pullpush.launcher.deploy.revocations import find_revoked_workers
 from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.topology import plan_servers
@@ -23,6 +25,7 @@ from pullpush.storage.failure_file import FAILURE_FILE_NAME
 from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
+_OWNER_FILE_NAME = "cluster-file.name"
 
 
 @dataclass(frozen=True)
@@ -47,9 +50,11 @@ class ClusterPlan:
             if self.template and self.template.resolve().parent == path.resolve().parent:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
+            _check_earlier_run_is_absent(config)
             _check_outputs_are_absent(config)
             create_directory(path.parent)
             config.document.save(path)
+            _claim_credentials(config)
             return config
         config = Config.load(path)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
@@ -65,6 +70,7 @@ class ClusterPlan:
                 raise ConfigError(f"{path} exists and differs from these options; edit it and run `init` without them")
             if config.run.finish_by:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
+        _claim_credentials(config)
         return config
 
     def _create_document(self, path: Path, finish_by: datetime | None) -> ClusterFile:
@@ -107,6 +113,30 @@ class ClusterPlan:
                 for site, hosts in _parse_host_lists("--workers", self.workers).items()
                 for host in hosts
             ),
+        )
+
+
+def _check_earlier_run_is_absent(config: Config) -> None:
+    """With an earlier run's id, the servers would accept that run's data directories and present its model."""
+    for name in (RUN_ID_FILE_NAME, f"{AUTHORITY}.key"):
+        if (config.credentials_directory / name).exists():
+            raise ConfigError(
+                f"{config.credentials_directory} belongs to an earlier run, and {config.path} would be that run again; "
+                f"each run needs a directory of its own, such as {config.path.with_name('NAME') / CLUSTER_FILE_NAME}"
+            )
+
+
+def _claim_credentials(config: Config) -> None:
+    """Records the cluster file's name with the credentials. Raises ConfigError for a copy with another name."""
+    path = config.credentials_directory / _OWNER_FILE_NAME
+    name = os.fsencode(config.path.resolve().name)
+    if not (path.exists() and path.with_name(RUN_ID_FILE_NAME).exists()):
+        create_directory(path.parent, 0o700)
+        write_durably(path, [name], 0o600)
+    elif (owner := path.read_bytes()) != name:
+        raise ConfigError(
+            f"{path.parent} belongs to the run of {os.fsdecode(owner)}; each run needs a directory of its own. If "
+            f"{config.path.name} describes that same run, delete {path}"
         )
 
 

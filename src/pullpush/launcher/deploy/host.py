@@ -2,13 +2,14 @@
 
 import contextlib
 import errno
+import os
 import socket
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, WorkerConfigError
-from pullpush.files import write_durably
+from pullpush.files import create_directory, write_durably
 from pullpush.launcher.deploy.bundles import (
     RUN_ID_FILE_NAME,
     WORKER_BUNDLES_DIRECTORY_NAME,
@@ -33,6 +34,7 @@ from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_
 from pullpush.transport.sockets import create_listener
 
 _LISTED_HOST_COUNT = 8
+_FALLBACK_DIRECTORY_NAME = "data"
 
 
 def select_host(config: Config, host: str | None) -> str:
@@ -69,7 +71,9 @@ def run_servers(config: Config, host: str | None) -> None:
         if is_loopback and not config.is_single_host and not all(server.listen_host for server in servers):
             log_event(f'{host} resolves to {address} here, which others cannot reach; set listen_host = "0.0.0.0"')
     processes = [create_server_process(config, server.name, None) for server in servers]
-    with hold_lock(_get_lock_path(config, host, "server"), f"`pullpush server` for {host}"):
+    with hold_lock(
+        _get_lock_path(config.resolve_path(config.run.data_directory), host, "server"), f"`pullpush server` for {host}"
+    ):
         for server in servers:
             _check_ports(server)
         _claim_data_directory(config)
@@ -102,9 +106,10 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             return False
         return is_worker_needed(config.path, indices_by_name[name])
 
-    with hold_lock(_get_lock_path(config, host, "workers"), f"`pullpush workers` for {host}"):
+    state_directory = _select_worker_state_directory(config)
+    with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
         for process in processes.values():
-            process.collect_config_errors(config.resolve_path(config.run.data_directory))
+            process.collect_config_errors(state_directory)
         overdue_monitor = OverdueMonitor(config.path, indices[0])
         _supervise(list(processes.values()), should_restart=should_restart, on_poll=overdue_monitor.poll)
     if config_errors:
@@ -114,8 +119,12 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
 def stop_host(config: Config, host: str | None) -> list[str]:
     """Stops the host's `workers` and `server` commands, and returns the names of those that were running."""
     host = select_host(config, host)
-    paths = {name: _get_lock_path(config, host, name) for name in ("workers", "server")}
-    return [name for name, path in paths.items() if path.exists() and stop_lock_holder(path)]
+    data_directory = config.resolve_path(config.run.data_directory)
+    names_by_path = {
+        _get_lock_path(config.resolve_path(_FALLBACK_DIRECTORY_NAME), host, "workers"): "workers",
+        **{_get_lock_path(data_directory, host, name): name for name in ("workers", "server")},
+    }
+    return [name for path, name in names_by_path.items() if os.path.exists(path) and stop_lock_holder(path)]
 
 
 def reset_etcd_member(config: Config, host: str | None) -> str:
@@ -141,8 +150,16 @@ def _check_worker_credentials(config: Config, host: str, indices: Sequence[int])
         get_credentials_path(config, name)
 
 
-def _get_lock_path(config: Config, host: str, command_name: str) -> Path:
-    return config.resolve_path(config.run.data_directory, f"{command_name}-{host}.lock")
+def _get_lock_path(directory: Path, host: str, command_name: str) -> Path:
+    return directory / f"{command_name}-{host}.lock"
+
+
+def _select_worker_state_directory(config: Config) -> Path:
+    """Returns where `workers` keeps its lock. `run.data_directory` may be on a disk that only the servers have."""
+    directory = config.resolve_path(config.run.data_directory)
+    with contextlib.suppress(OSError):
+        create_directory(directory)
+    return directory if os.access(directory, os.W_OK) else config.resolve_path(_FALLBACK_DIRECTORY_NAME)
 
 
 def _claim_data_directory(config: Config) -> None:
@@ -185,7 +202,15 @@ def _supervise(
         for process in processes:
             process.start()
             log_event(f"started {process.name}", "info", pid=process.pid)
-        Supervisor(processes, log_event, are_servers=are_servers, should_restart=should_restart).run(on_poll=on_poll)
+        processes_by_name = {process.name: process for process in processes}
+        supervisor = Supervisor(
+            processes,
+            log_event,
+            are_servers=are_servers,
+            should_restart=should_restart,
+            has_progressed=lambda name: processes_by_name[name].has_contributed(),
+        )
+        supervisor.run(on_poll=on_poll)
     finally:
         log_event("stopping", "info")
         stop_processes(processes)

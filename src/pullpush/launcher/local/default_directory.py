@@ -29,10 +29,12 @@ def select_default_directory(command_name: str, options: Mapping[str, Any], fini
 
 
 def _has_ended(directory: Path, finish_by: str | None) -> bool:
-    """Returns whether resuming could only export an old model: the run is finished, or keeps a deadline that passed."""
+    """Returns whether resuming could only export an old model: it was exported, or its deadline has passed."""
     record = LaunchRecord.load(directory)
     if record is None or not (directory / CLUSTER_FILE_NAME).exists():
         return False
     config = Config.load(directory / CLUSTER_FILE_NAME)
     deadline = config.run.finish_by if finish_by == record.finish_by else None
-    return has_stored_final_round(config) or (deadline is not None and deadline < datetime.now(UTC))
+    if has_stored_final_round(config):
+        return not record.is_export_pending or bool(record.list_changed_inputs())
+    return deadline is not None and deadline < datetime.now(UTC)

@@ -22,6 +22,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """The option as typed: repeating `--finish-by 8h` must not move the deadline."""
     input_hashes: dict[str, str] = {}
     """From `compute_input_hashes`, as of the last launch that trained."""
+    is_export_pending: bool = False
+    """Whether a launch has trained since the output files were last written."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":
@@ -35,6 +37,11 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     def save(self, directory: Path) -> None:
         """Writes the record durably."""
         write_durably(directory / LAUNCH_FILE_NAME, [msgspec.json.format(msgspec.json.encode(self)), b"\n"])
+
+    def list_changed_inputs(self) -> list[str]:
+        """Returns the files of `input_hashes` whose content has changed."""
+        hashes = compute_input_hashes(self.options)
+        return [name for name, value in self.input_hashes.items() if hashes.get(name, value) != value]
 
     def check_options(self, directory: Path, options: Mapping[str, Any]) -> None:
         """Raises ConfigError, naming the first difference, unless `options` describes the same run."""

@@ -11,10 +11,12 @@ from msgspec.structs import replace
 
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config
+from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
+from pullpush.launcher.local.initial_model_changes import ModelWriter, check_initial_values, restart_untrained_run
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
 from pullpush.launcher.local.local_cluster import LocalCluster, has_stored_final_round, list_replica_stores
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
@@ -22,11 +24,12 @@ from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
-from pullpush.storage.failure_file import FAILURE_FILE_NAME
+from pullpush.storage.failure_file import FAILURE_FILE_NAME, OVERDUE_REASON, read_failure_file, remove_failure_file
 
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
 _EXIT_TIMEOUT_SECONDS = 600.0
+_NEW_RUN_ADVICE = "for a new one, choose another --output-directory"
 
 
 class LocalRun:
@@ -56,6 +59,7 @@ class LocalRun:
                     with LocalCluster.resume(update_config(config, options, record)) as cluster:
                         record = replace(record, finish_by=options.finish_by)
                         record.save(directory)
+                        _check_inputs(cluster.config, record, write_initial_model)
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
@@ -73,6 +77,7 @@ class LocalRun:
         """
         if not self._prepare_training():
             workers = []
+        remove_failure_file(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             for process in workers:
@@ -80,44 +85,51 @@ class LocalRun:
                 process.start()
             return self._supervise(workers, extra_summary_fields)
         except RunFailedError:
-            with contextlib.suppress(UnavailableError), Client(self.config.path, timeout_seconds=5) as client:
+            with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
             raise
         except KeyboardInterrupt:
-            print_message("Stopping; the same command resumes the run")
+            is_pending = self._record.is_export_pending
+            print_message(f"Stopping; {'the same command resumes the run' if is_pending else 'the model is exported'}")
             raise
         finally:
             stop_processes(workers)
 
     def _prepare_training(self) -> bool:
-        """Returns False if the run finished earlier. Raises ConfigError if an input file has changed but may not."""
-        input_hashes = compute_input_hashes(self._record.options)
-        changed_paths = [
-            name for name, value in self._record.input_hashes.items() if input_hashes.get(name, value) != value
-        ]
-        advice = "for a new one, choose another --output-directory"
-        if (warm_start := self._record.options["--initial-model"]) in changed_paths:
-            raise ConfigError(f"this run started from an earlier version of {warm_start}; {advice}")
-        if (last_round := max(store.find_last_round() for store in list_replica_stores(self.config))) >= 0:
+        """Returns False if the run finished earlier."""
+        if (last_round := _find_last_round(self.config)) >= 0:
             print_message(f"Resuming the run in {self.config.path.parent} after round {last_round}")
         if has_stored_final_round(self.config):
-            if changed_paths:
-                raise ConfigError(f"this run finished with an earlier version of {changed_paths[0]}; {advice}")
-            print_message(f"This run finished earlier; {advice}")
+            print_message(f"This run finished earlier; {_NEW_RUN_ADVICE}")
             return False
-        replace(self._record, input_hashes=self._record.input_hashes | input_hashes).save(self.config.path.parent)
+        input_hashes = self._record.input_hashes | compute_input_hashes(self._record.options)
+        self._save_record(input_hashes=input_hashes, is_export_pending=True)
         return True
+
+    def _save_record(self, **changes: Any) -> None:
+        self._record = replace(self._record, **changes)
+        self._record.save(self.config.path.parent)
 
     def _supervise(self, processes: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
         processes_by_name = {process.name: process for process in processes}
+        empty_shard_names: set[str] = set()
+
+        def check_config_error(name: str) -> None:
+            """An empty shard stops only its worker, while the others reach the quorum."""
+            if (processes_by_name[name].read_config_error() or "").endswith(EMPTY_SHARD_CAUSE):
+                empty_shard_names.add(name)
+                if len(processes) - len(empty_shard_names) >= self.config.quorum:
+                    return
+            processes_by_name[name].check_config_error()
+
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
         workers = Supervisor(
             processes,
             print_message,
             stable_seconds=math.inf,
-            should_restart=lambda name: name not in map(get_worker_name, monitor.revoked),
-            on_failure=lambda name: processes_by_name[name].check_config_error(),
+            should_restart=lambda name: name not in empty_shard_names.union(map(get_worker_name, monitor.revoked)),
+            on_failure=check_config_error,
         )
 
         def wait_for_workers(timeout_seconds: float) -> None:
@@ -132,6 +144,7 @@ class LocalRun:
                 if monitor.poll():
                     servers.reset_failure_counts()
                     workers.reset_failure_counts()
+                self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
                 servers.poll()
                 workers.poll()
                 self._check_servers(servers)
@@ -139,11 +152,12 @@ class LocalRun:
                     self._check_workers(workers, len(processes))
             if monitor.is_final:
                 wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
-            with Client(self.config.path) as client:
+            with Client(self.config) as client:
                 wall_seconds = client.get_head().committed_at - self._record.started_at
                 summary = write_run_outputs(
                     client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
                 )
+            self._save_record(is_export_pending=False)
             if monitor.is_final:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
@@ -164,12 +178,33 @@ class LocalRun:
             return
         if crash_loops:
             raise create_crash_loop_error(list(crash_loops.values()))
-        with Client(self.config.path) as client:
+        with Client(self.config) as client:
             if not client.get_head().commit.is_final:  # workers can learn of the last commit before the monitor
                 raise CrashLoopError(
                     f"{len(finished)} of {process_count} workers exited before the run ended, so the quorum of "
                     f"{self.config.quorum} cannot be reached; the script must loop until `iterate` ends"
                 )
+
+
+def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: ModelWriter) -> None:
+    """Raises ConfigError if resuming would ignore a changed input. Restarts a run that has not trained instead."""
+    changed_paths = record.list_changed_inputs()
+    if (warm_start := record.options["--initial-model"]) in changed_paths:
+        raise ConfigError(f"this run started from an earlier version of {warm_start}; {_NEW_RUN_ADVICE}")
+    if changed_paths and has_stored_final_round(config):
+        raise ConfigError(f"this run finished with an earlier version of {changed_paths[0]}; {_NEW_RUN_ADVICE}")
+    if warm_start or not config.initial_model_path.exists():
+        return
+    # After a failure, the correction may be in an imported module, which has no hash.
+    has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
+    if _find_last_round(config) <= 0 and (changed_paths or has_failed):
+        restart_untrained_run(config, write_initial_model)
+    elif changed_paths:
+        check_initial_values(config, write_initial_model)
+
+
+def _find_last_round(config: Config) -> int:
+    return max(store.find_last_round() for store in list_replica_stores(config))
 
 
 def _check_unused(directory: Path, has_failed_start: bool) -> None:

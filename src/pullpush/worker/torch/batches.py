@@ -8,6 +8,7 @@ import numpy as np
 import torch
 from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
 
+from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
 
 Batch = TypeVar("Batch")
@@ -38,10 +39,8 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
             is_empty = False
             yield batch
         if is_empty:
-            raise ConfigError(
-                f"the loader of worker {worker_index} gave no batch; it is empty, smaller than one batch with "
-                "drop_last=True, or an iterator that cannot restart"
-            )
+            cause = EMPTY_SHARD_CAUSE if epoch == past_step_count else "it is an iterator that cannot restart"
+            raise ConfigError(f"the loader of worker {worker_index} gave no batch; {cause}")
         skipped_count = 0
 
 

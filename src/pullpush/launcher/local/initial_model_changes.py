@@ -1,0 +1,66 @@
+"""Keeps a resumed run from training on an initial model that its script no longer produces."""
+
+import shutil
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.files import sync_directory
+from pullpush.inspection.console import print_message
+from pullpush.inspection.summary import OUTPUT_FILE_NAMES
+from pullpush.protocol.layout import Array
+from pullpush.storage.model_file import load_model
+
+ModelWriter = Callable[[Config], None]
+
+
+def restart_untrained_run(config: Config, write_initial_model: ModelWriter) -> None:
+    """If the initial model has changed, moves round 0 to a subdirectory, so that the servers start from the new one."""
+    directory = config.path.parent
+    data_directory = config.resolve_path(config.run.data_directory)
+    with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
+        path = _write_model_to(config, write_initial_model, temporary_directory)
+        if path.read_bytes() == config.initial_model_path.read_bytes():
+            return
+        kept_directory = Path(tempfile.mkdtemp(prefix="untrained-", dir=directory))
+        shutil.copy(config.initial_model_path, kept_directory)
+        # Without the data directory, the next launch creates the run again, so a crash at any point is safe.
+        for old_path in (*(directory / name for name in (*OUTPUT_FILE_NAMES, "report.html")), data_directory):
+            if old_path.exists():
+                shutil.move(old_path, kept_directory)
+        sync_directory(kept_directory)
+        path.replace(config.initial_model_path)
+        sync_directory(directory)
+    print_message(
+        f"No round was trained, so the run starts from the new initial model; the old one is in {kept_directory}"
+    )
+
+
+def check_initial_values(config: Config, write_initial_model: ModelWriter) -> None:
+    """Raises ConfigError if the script now gives a tensor other fixed initial values. Random ones may differ."""
+
+    def find_changed_tensors() -> dict[str, Array]:
+        with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
+            tensors = load_model(_write_model_to(config, write_initial_model, directory))[0]
+        return {name: array for name, array in tensors.items() if not np.array_equal(array, stored.get(name, array))}
+
+    stored = load_model(config.initial_model_path)[0]
+    if not (changed := find_changed_tensors()):
+        return
+    for name, array in find_changed_tensors().items():
+        if name in changed and np.array_equal(array, changed[name]):
+            raise ConfigError(
+                f"the edited script gives {name!r} other initial values than this run started from, and a resumed run "
+                "would ignore them; undo that edit to resume, or choose another --output-directory for a new run"
+            )
+
+
+def _write_model_to(config: Config, write_initial_model: ModelWriter, directory: str) -> Path:
+    path = Path(directory, "initial.safetensors")
+    write_initial_model(Config(replace(config.document, run=replace(config.run, initial_model=str(path))), config.path))
+    return path

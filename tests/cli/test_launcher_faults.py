@@ -1,0 +1,130 @@
+"""Wrappers, rotated logs, full disks, invalid edits and single workers do not take a launcher down."""
+
+import errno
+import os
+import subprocess
+import sys
+
+import numpy as np
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from harness.clusters import start_array_cluster
+from pullpush.config import Config, RunSettings
+from pullpush.launcher.deploy.host import run_workers
+from pullpush.launcher.local.ports import LOOPBACK
+from pullpush.launcher.locks import stop_lock_holder
+from pullpush.launcher.processes import ManagedProcess
+from pullpush.launcher.supervisor import Supervisor
+from tests.cli.commands import SCRIPT, is_alive, run_pullpush, start_pullpush, wait_for_stored_round, wait_until
+
+LAUNCHER = """
+import sys
+from pullpush.launcher.processes import ManagedProcess, stop_processes
+process = ManagedProcess("worker", sys.argv[1:], None)
+process.start()
+print(flush=True)
+input()
+stop_processes([process])
+input()
+"""
+LOCK_HOLDER = f"""
+import os, pathlib, sys
+from pullpush.launcher.locks import hold_lock
+def fail_write(*arguments):
+    raise OSError({errno.ENOSPC}, "No space left on device")
+os.write = fail_write
+with hold_lock(pathlib.Path(sys.argv[1]), "server"):
+    print(flush=True)
+    input()
+"""
+CRASHING_WORKER = """
+import numpy, pullpush
+with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
+    if worker.begin_round():
+        worker.finish_round(1, 1.0)
+        raise MemoryError
+"""
+EMPTY_SHARD_WORKER = """
+import os, time, pathlib, torch, pullpush
+model = torch.nn.Linear(2, 1)
+optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+with pullpush.Worker(model, optimizer) as worker:
+    for inputs in worker.iterate([torch.ones(2, 2)] if os.environ["RANK"] == "0" else []):
+        while not pathlib.Path("gate").exists():
+            time.sleep(0.05)
+        model(inputs).mean().backward()
+        optimizer.step()
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("command", ["exec timeout 60 sleep 60", "timeout 60 sleep 60; true", "setsid sleep 60; true"])
+def test_command_in_a_process_group_of_its_own_ends_with_the_launcher(command, is_killed):
+    arguments = [sys.executable, "-c", LAUNCHER, "sh", "-c", command]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
+        launcher.stdout.readline()
+        parent = psutil.Process(launcher.pid)
+        wait_until(lambda: any(process.name() == "sleep" for process in parent.children(recursive=True)))
+        descendants = parent.children(recursive=True)
+        if is_killed:
+            launcher.kill()
+        else:
+            os.write(launcher.stdin.fileno(), b"\n")
+        wait_until(lambda: not any(map(is_alive, descendants)), 20)
+
+
+def test_process_is_restarted_after_its_log_was_rotated(tmp_path):
+    process = ManagedProcess("worker", ["false"], tmp_path / "worker.log")
+    process.start()
+    process.wait()
+    process.log_path.unlink()
+    messages = []
+    Supervisor([process], messages.append).poll()
+    process.kill()
+    assert messages == ["worker exited with code 1; restarting it in 0.1 s"]
+
+
+def test_lock_holder_that_started_on_a_full_disk_can_be_stopped(tmp_path):
+    path = tmp_path / "server.lock"
+    arguments = [sys.executable, "-c", LOCK_HOLDER, path]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        assert stop_lock_holder(path)
+        assert holder.wait() == -15
+
+
+@pytest.mark.parametrize(("round_count", "data_directory"), [(7, "data"), (1, "/dev/null/server-disk")])
+def test_workers_survive_crashes_between_contributions_and_need_no_data_disk(tmp_path, round_count, data_directory):
+    run = RunSettings(rounds=round_count, local_steps=1)
+    with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, run) as cluster:
+        document = replace(cluster.config.document, run=replace(run, data_directory=data_directory))
+        run_workers(Config(document, cluster.config.path), LOOPBACK, [sys.executable, "-c", CRASHING_WORKER])
+        assert len(list(tmp_path.glob(f"data/*/rounds/{round_count:08}.record"))) >= 2
+
+
+def test_invalid_edit_of_the_cluster_file_does_not_prevent_the_export(tmp_path):
+    options = ["--workers", 1, "--rounds", 3, "--no-etcd", "--output-directory", tmp_path]
+    with start_pullpush("run", *options, *SCRIPT, "--gate", tmp_path / "gate") as launcher:
+        wait_for_stored_round(tmp_path, 2)
+        with (tmp_path / "cluster.toml").open("a") as file:
+            file.write("finish_by = 06:00\n")
+        (tmp_path / "gate").touch()
+        assert launcher.wait() == 0
+    assert (tmp_path / "model.safetensors").exists()
+
+
+def test_empty_shard_stops_only_its_worker(tmp_path):
+    options = ["--workers", 2, "--quorum", 1, "--rounds", 2, "--local-steps", 2, "--no-etcd"]
+    command = [sys.executable, "-c", EMPTY_SHARD_WORKER]
+    with start_pullpush("run", *options, *command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as launcher:
+        assert any("worker 1 gave no batch" in line for line in launcher.stderr)
+        (tmp_path / "gate").touch()
+        assert "restarting" not in launcher.stderr.read()
+        assert launcher.wait() == 0
+
+
+def test_empty_shard_that_the_quorum_needs_ends_the_run(tmp_path):
+    arguments = ["run", "--workers", 2, "--no-etcd", sys.executable, "-c", EMPTY_SHARD_WORKER]
+    assert "worker 1 gave no batch" in run_pullpush(*arguments, cwd=tmp_path, expected_code=2).stderr

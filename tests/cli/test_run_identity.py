@@ -1,0 +1,140 @@
+"""No command presents an earlier run, initial model, failure or setting as the one that the user asked for."""
+
+import json
+import shutil
+import signal
+import threading
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import pullpush
+from harness.clusters import LARGE_RUN_SETTINGS, start_array_cluster
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.config import Config, RunSettings
+from pullpush.errors import ConfigError, OverdueError, RunFailedError
+from pullpush.inspection.outcome import check_run_outcome
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.storage.failure_file import write_failure_file
+from pullpush.storage.model_file import load_model
+from pullpush.storage.store import Store
+from tests.cli.commands import SCRIPT, run_pullpush, start_pullpush, wait_for_stored_round, wait_until
+from tests.inspection.commands import read_json, run_command
+
+TENSORS = {"weight": np.zeros(4, np.float32)}
+TRAINING_SCRIPT = """
+import time
+import numpy as np
+import pullpush
+
+with pullpush.ArrayWorker({{"body": np.full(4, {value}, "f"), "head": np.random.rand(4).astype("f")}}) as worker:
+    while current := worker.begin_round():
+        if current.number == {failing_round}:
+            raise pullpush.ConfigError("the script is wrong")
+        worker.finish_round(1, 1.0)
+time.sleep({exit_seconds})
+"""
+RUN_ARGUMENTS = ["run", "--workers", 1, "--rounds", 3, "--local-steps", 1, "--no-etcd", "--json", SCRIPT[0], "train.py"]
+
+
+def write_script(directory, value=0, failing_round=None, exit_seconds=0):
+    text = TRAINING_SCRIPT.format(value=value, failing_round=failing_round, exit_seconds=exit_seconds)
+    (directory / "train.py").write_text(text)
+
+
+@pytest.fixture
+def init_options(tmp_path):
+    pullpush.save_model(tmp_path / "start.safetensors", TENSORS)
+    hosts = ["--servers", "a=127.0.0.1", "--workers", "a=gpu-1", "--rounds", 3]
+    return [*hosts, "--initial-model", tmp_path / "start.safetensors"]
+
+
+def test_corrected_script_does_not_resume_from_the_initial_model_of_the_refused_one(tmp_path):
+    write_script(tmp_path, failing_round=1)
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    write_script(tmp_path, value=7)
+    directory = tmp_path / json.loads(run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stdout)["output_directory"]
+    np.testing.assert_allclose(load_model(directory / "model.safetensors")[0]["body"], 7)
+    assert max(Store(path).find_last_round() for path in directory.glob("untrained-*/data/replica-*")) == 0
+
+
+def test_trained_run_resumes_with_an_edited_script_unless_that_changes_the_initial_values(tmp_path):
+    write_script(tmp_path, failing_round=2)
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    write_script(tmp_path, value=7)
+    assert "gives 'body' other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+    write_script(tmp_path)
+    assert "after round 1" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
+
+
+def test_run_that_was_interrupted_before_its_export_is_exported_by_the_same_command(tmp_path):
+    write_script(tmp_path, exit_seconds=600)
+    with start_pullpush(*RUN_ARGUMENTS, cwd=tmp_path) as launcher:
+        directory = wait_until(lambda: next(tmp_path.glob("runs/*"), None))
+        wait_for_stored_round(directory, 3)
+        launcher.send_signal(signal.SIGTERM)
+        assert launcher.wait() == 143
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path)
+    assert list(tmp_path.glob("runs/*/model.safetensors")) == [directory / "model.safetensors"]
+
+
+def test_second_cluster_file_in_a_directory_is_refused(tmp_path, init_options):
+    first, second = tmp_path / "nights" / "monday.toml", tmp_path / "nights" / "tuesday.toml"
+    run_command("init", first, *init_options)
+    with pytest.raises(ConfigError, match="belongs to an earlier run"):
+        run_command("init", second, *init_options)
+    assert not second.exists()
+    shutil.copy(first, second)
+    with pytest.raises(ConfigError, match=r"belongs to the run of monday\.toml"):
+        run_command("init", second)
+    run_command("init", first, *init_options)
+
+
+def test_defaults_that_the_first_release_wrote_out_do_not_pin_a_new_run(tmp_path, init_options):
+    path = tmp_path / "old" / "cluster.toml"
+    run_command("init", path, *init_options)
+    replace(Config.load(path).document, algorithm=LARGE_RUN_SETTINGS).save(path)
+    assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
+    path.write_text(path.read_text().replace('batch_norm = "fleet"', "freeze_batch_norm_at = 0.5"))
+    run_command("init", path, *init_options)  # The batch script of that release repeats its options to resume.
+    run_command("init", tmp_path / "new", "--template", path, *init_options[-2:])
+    assert Config.load(tmp_path / "new" / "cluster.toml").algorithm == AlgorithmSettings()
+    path.write_text(path.read_text().replace("outer_rate = 1.3", "outer_rate = 1.0"))
+    assert Config.load(path).algorithm == AlgorithmSettings(outer_rate=1.0, outer_momentum=0.85)
+
+
+def test_missed_deadline_is_no_failure_once_it_is_moved(tmp_path):
+    run = RunSettings(rounds=4, finish_by=datetime(2020, 1, 1, tzinfo=UTC))
+    with LocalCluster.create(tmp_path, run, worker_count=1) as cluster:
+        path = cluster.config.path
+        with pytest.raises(OverdueError):
+            check_run_outcome({"is_final": False, "rounds": 0}, tmp_path)
+        with pullpush.Client(path) as client:
+            assert "finish_by passed" in client.get_failure()
+        path.write_text(path.read_text().replace("2020-01-01", "2120-01-01"))
+        with pullpush.Client(path) as client:
+            assert client.get_failure() is None
+
+
+def test_failure_stands_until_a_later_round_commits(tmp_path, monkeypatch):
+    monkeypatch.setattr("pullpush.inspection.monitor._SERVER_START_SECONDS", 0)
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9, local_steps=1)) as cluster:
+        with pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker:
+            while worker.begin_round().number <= 2:
+                worker.finish_round(1, 1.0)
+        cluster.stop()
+        write_failure_file(tmp_path, "training diverged", 2)
+        earlier_threads = set(threading.enumerate())
+        with pytest.raises(RunFailedError, match="training diverged"):
+            run_command("wait", tmp_path)
+        wait_until(
+            lambda: all("_run_reader" not in thread.name for thread in {*threading.enumerate()} - earlier_threads)
+        )
+        assert read_json("status", tmp_path)["reason"] == "training diverged"
+        write_failure_file(tmp_path, "training diverged", 1)
+        assert read_json("status", tmp_path)["state"] == "no-leader"
+        write_failure_file(tmp_path, "training diverged", 1)
+        with pullpush.Client(cluster.config.path) as client:
+            assert client.get_failure() is None
