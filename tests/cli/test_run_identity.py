@@ -138,3 +138,12 @@ def test_failure_stands_until_a_later_round_commits(tmp_path, monkeypatch):
         write_failure_file(tmp_path, "training diverged", 1)
         with pullpush.Client(cluster.config.path) as client:
             assert client.get_failure() is None
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-3: after round 1, an edit of an imported module is not detected")
+def test_trained_run_refuses_other_initial_values_from_an_imported_module(tmp_path):
+    write_script(tmp_path, value='__import__("weights").VALUE', failing_round=2)
+    (tmp_path / "weights.py").write_text("VALUE = 0")
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    (tmp_path / "weights.py").write_text("VALUE = 7.0")
+    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
