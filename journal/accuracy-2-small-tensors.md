@@ -1,0 +1,34 @@
+# ACCURACY-2: an attack on a small tensor was invisible
+
+The tester of accuracy found it. Two workers of 20 that shrank only the first layer cost 38 points on real processes.
+The filter saw one sketch of the whole update, so a tensor with a small share of the norm was limited only by its clip, in every round.
+
+## Fix
+
+Aggregators also report a sketch of 32 values per tensor. `algorithm/rules/tensor_filter.py` sums each worker's admitted deviations per tensor, and admits only the
+part of a deviation that keeps the sum within 1.1 times the (f + 1)-th largest. The worker's weight in that tensor is the cube of that part.
+
+Single simulated runs on seed 0. `wide-mlp` has 68.5 without attackers, and 67.8 if they are absent.
+
+| Variant | Strength 0.3 | 0.6 | 2.0 | `long-tail`, no attack |
+|---|--:|--:|--:|--:|
+| f832a16 | | 60.2 | 14.3 | 88.3 |
+| Sums of what was sent, decay 0.95, limit 1.5 | 66.1 | 62.9 | 67.4 | 87.0, one class lost |
+| Decay 0.99, limit 1.1, widened by the worker's whole deviation | 67.0 | 65.8 | | 86.9, one class lost |
+| Widened for large tensors instead, twelfth power | 67.1 | 66.5 | | 87.0 |
+| Sums of what was admitted, first power | 66.5 | 64.7 | 62.4 | 87.7 |
+| **The same, third power** | 67.0 | 66.4 | 67.4 | 87.8 |
+
+Sums of what was sent escalate: an honest worker that loses weight deviates more. Exempting the last tensor also helped (87.8), but the output layer need not be last.
+A limit that grows with the worker's shard gave 88.1, but would widen it for the most harmful attackers.
+
+## Cost
+
+About 0.4 points on `long-tail` with 60 workers, and nothing measurable with 256. On one seed of `deep-cnn`, where the group filter was already losing a class, it cost 1.5 more.
+Receipts and the rule's state grow by 128 bytes per worker and tensor: the state for ResNet-50 from 8 KB to 29 KB per worker. The protocol version is 4.
+A weak attack that stays at the limit still costs about two points.
+
+## Tests
+
+`test_persistent_shift_of_a_small_tensor_loses_its_weight_in_that_tensor` and `test_attack_on_a_small_tensor_costs_little_more_than_absence`.
+On real processes, the tester's case now gives 85.3, against 85.4 without attackers.
