@@ -153,11 +153,29 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
     return loop
 
 
+class _LateExecutor(concurrent.futures.ThreadPoolExecutor):
+    """Also serves threads that outlive the main thread, after whose end the standard executor refuses all work."""
+
+    def submit(
+        self, function: Callable[..., _Result], /, *arguments: Any, **keywords: Any
+    ) -> concurrent.futures.Future[_Result]:
+        try:
+            return super().submit(function, *arguments, **keywords)
+        except RuntimeError as error:
+            if "interpreter shutdown" not in str(error):
+                raise
+        # This blocks the event loop, but Python 3.12 cannot start a thread at this point either.
+        future = concurrent.futures.Future[_Result]()
+        future.set_result(function(*arguments, **keywords))
+        return future
+
+
 class LoopThread:
     """An event loop on a daemon thread, for the blocking interfaces."""
 
     def __init__(self) -> None:
         self.loop = create_event_loop()
+        self.loop.set_default_executor(_LateExecutor())
         self._thread = threading.Thread(target=self.loop.run_forever, name="pullpush", daemon=True)
         self._thread.start()
         atexit.register(self._stop)  # A uvloop thread that wakes during interpreter shutdown crashes the process.

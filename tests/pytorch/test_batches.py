@@ -17,6 +17,30 @@ class ShuffledStream(IterableDataset):
         return iter(torch.randperm(200).tolist())
 
 
+class OrderedStream(IterableDataset):
+    def __iter__(self):
+        return iter(VALUES)
+
+
+class EpochStream(IterableDataset):
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        return iter(torch.randperm(200, generator=torch.Generator().manual_seed(self.epoch)).tolist())
+
+
+class Prefetcher:
+    def __init__(self, loader):
+        self.loader = loader
+
+    def __iter__(self):
+        return iter(self.loader)
+
+    def __len__(self):
+        return len(self.loader)
+
+
 def take_values(loader, past_step_count, batch_count):
     batches = itertools.islice(repeat_batches(loader, 0, past_step_count), batch_count)
     return [value for batch in batches for value in torch.as_tensor(batch).tolist()]
@@ -30,6 +54,7 @@ def take_values(loader, past_step_count, batch_count):
         lambda: DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)),
         lambda: DataLoader(VALUES, batch_sampler=BatchSampler(DistributedSampler(VALUES, 1, 0), 10, False)),
         lambda: DataLoader(ShuffledStream(), 10),
+        lambda: DataLoader(EpochStream(), 10, num_workers=1, persistent_workers=True),
     ],
 )
 def test_shuffled_loader_gets_a_new_order_in_each_epoch_and_after_each_restart(create_loader):
@@ -48,6 +73,9 @@ def test_shuffled_loader_gets_a_new_order_in_each_epoch_and_after_each_restart(c
         DataLoader(VALUES, 10),
         DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0, shuffle=False)),
         torch.arange(200).split(10),
+        DataLoader(VALUES, 10, sampler=VALUES),
+        DataLoader(OrderedStream(), 10),
+        Prefetcher(DataLoader(OrderedStream(), 10)),
     ],
 )
 def test_ordered_loader_continues_at_its_position(loader):

@@ -1,6 +1,7 @@
 """An optimizer or a loop that writes its own copy of the weights back is refused; one that only has a copy is not."""
 
 import copy
+import itertools
 
 import pytest
 import torch
@@ -10,6 +11,7 @@ from harness.torch_training import create_batches, create_classifier, read_recor
 from pullpush import Worker
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.weight_copies import check_optimizer
+from pullpush.worker.torch.write_back import WriteBackDetector
 
 
 class CopyingSGD(torch.optim.Optimizer):
@@ -54,7 +56,8 @@ class ScheduleFreeSGD(CopyingSGD):
 
 
 class Lookahead:
-    def __init__(self, optimizer, fraction=0.5):
+    def __init__(self, optimizer, fraction=0.5, period=6):
+        self.period = period
         self.optimizer = optimizer
         self.param_groups = optimizer.param_groups
         self.fraction = fraction
@@ -68,7 +71,7 @@ class Lookahead:
     def step(self):
         self.optimizer.step()
         self.step_count += 1
-        if self.step_count % 6 == 0:
+        if self.step_count % self.period == 0:
             for parameter, slow in zip(self.param_groups[0]["params"], self.slow_weights, strict=True):
                 parameter.copy_(slow.lerp_(parameter, self.fraction))
 
@@ -120,6 +123,25 @@ def test_wrapper_around_the_optimizer_of_the_worker_is_refused_before_round_1_co
     assert worker.array_worker.verified_commit.round == 0
 
 
+@pytest.mark.parametrize("period", [100, 1000])
+@pytest.mark.parametrize("has_initial_copy", [False, True])
+def test_wrapper_with_a_long_period_is_refused_in_the_round_of_its_first_write_back(period, has_initial_copy):
+    model = create_classifier()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    detector = WriteBackDetector(optimizer)
+    optimizer.register_step_post_hook(lambda *arguments: detector.record_weights())
+    wrapper = Lookahead(optimizer, fraction=0.5 if has_initial_copy else 1, period=period)
+    with pytest.raises(ConfigError, match="50% of the way back"):
+        for batch in itertools.islice(itertools.cycle(create_batches(0)), 3 * period):
+            take_step(model, wrapper, batch)
+            detector.record_batch()
+            if wrapper.step_count % period == 0:
+                wrapper.fraction = 0.5
+            if wrapper.step_count % 50 == 0:
+                detector.check_weights()
+    assert wrapper.step_count == (period if has_initial_copy else 2 * period)
+
+
 CHANGES = {
     "clamp": lambda parameter, previous: parameter.clamp_(-0.01, 0.01),
     "decay": lambda parameter, previous: parameter.mul_(0.9),
@@ -141,3 +163,23 @@ def test_loop_may_change_the_weights_in_other_ways(tmp_path, name):
                 for parameter, previous in zip(model.parameters(), previous_model.parameters(), strict=True):
                     CHANGES[name](parameter.data, previous.data)
         assert [record.sealed[0].steps for record in read_records(cluster)] == [20] * 3
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_other_changes_resemble_no_write_back_in_a_long_history(name):
+    model = create_classifier()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
+    detector = WriteBackDetector(optimizer)
+    checked_count = 0
+    for step, batch in enumerate(create_batches(0, count=1000), start=1):
+        previous_values = [parameter.detach().clone() for parameter in model.parameters()]
+        take_step(model, optimizer, batch)
+        detector.record_weights()
+        if name != "rollback" or step % 7 == 0:
+            for parameter, previous in zip(model.parameters(), previous_values, strict=True):
+                CHANGES[name](parameter.data, previous)
+        detector.record_batch()
+        if step % 20 == 0:
+            detector.check_weights()
+            checked_count += 1
+    assert checked_count == 50

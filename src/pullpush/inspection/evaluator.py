@@ -5,12 +5,13 @@ from collections.abc import Iterable, Iterator
 from os import PathLike
 
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 
 from pullpush.client import Client
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.inspection.run_files import Evaluation, RunFiles
-from pullpush.protocol.layout import Layout
+from pullpush.protocol.layout import Layout, TensorSpec, remove_compile_prefixes
 from pullpush.protocol.records import Record
 from pullpush.worker.torch.tensors import convert_to_tensor, describe_tensors, get_tensors
 
@@ -31,7 +32,7 @@ def evaluate_commits(model: nn.Module, loader: Batches, run: str | PathLike[str]
         for record in client.follow_commits():
             while record.round >= next_round:
                 with contextlib.suppress(UnavailableError):
-                    Layout(client.get_manifest().tensors).check_specs(specs)
+                    _check_model(Layout(client.get_manifest().tensors), specs)
                     head = client.get_head()
                     evaluation = evaluate_record(client, head, model, loader)
                     files.append_evaluation(evaluation)
@@ -39,9 +40,16 @@ def evaluate_commits(model: nn.Module, loader: Batches, run: str | PathLike[str]
                     yield evaluation
 
 
+def _check_model(layout: Layout, specs: Iterable[TensorSpec]) -> None:
+    """Compares names, dtypes, shapes and ties. Which parameters were frozen does not affect an evaluation."""
+    kinds = {remove_compile_prefixes(spec.name): spec.kind for spec in layout.specs}
+    layout.check_specs(replace(spec, kind=kinds.get(spec.name, spec.kind)) for spec in specs)
+
+
 @torch.no_grad()
 def evaluate_record(client: Client, record: Record, model: nn.Module, loader: Batches) -> Evaluation:
     """Loads one committed model into `model`, puts it in evaluation mode and measures its accuracy."""
+    model.train()  # A module may keep values derived from its weights for as long as it is in evaluation mode.
     tensors = get_tensors(model)
     for name, array in client.get_model(record.round).items():
         tensors[name].copy_(convert_to_tensor(array))

@@ -24,6 +24,7 @@ from pullpush.storage.model_state import Slicing
 from pullpush.worker.committed_model import CommittedModel
 from pullpush.worker.connection import Connection
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE, load_worker_config, resolve_worker_index
+from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
@@ -86,6 +87,7 @@ class ArrayWorker:
         self._round: Round | None = None
         self._local_steps = self.config.run.local_steps
         self._timer = RoundTimer()
+        self._pauses = PauseTracker()
         self._uploader = Uploader(self._connection)
 
     @property
@@ -123,6 +125,7 @@ class ArrayWorker:
         self._consensus.begin_round(committed.state.parameters, head.spread)
         is_consecutive = self._round is not None and self._round.number == head.round
         self._timer.start_round(self._connection.opened_at if is_consecutive else None)
+        self._pauses.start_round(self._timer.started_at)
         self._local_steps = head.next_local_steps or self.config.run.local_steps
         outer_momentum = self._slicing.outer_optimizer.compute_coefficients(
             self.algorithm, head.schedule_round + 1, self.config.run.rounds
@@ -132,9 +135,11 @@ class ArrayWorker:
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
+        self._pauses.record_steps(step_count, time.monotonic())
         if step_count >= self._local_steps or self._is_superseded():
             return True
-        return self._timer.is_upload_due(self._connection.due_at) and step_count >= self.config.min_local_steps
+        due_at = self._pauses.extend_deadline(self._connection.due_at)
+        return self._timer.is_upload_due(due_at) and step_count >= self.config.min_local_steps
 
     def finish_round(self, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
@@ -145,8 +150,9 @@ class ArrayWorker:
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
+        self._store_assigned_tensors()
         stopped_at = time.monotonic()
-        train_seconds = stopped_at - self._timer.started_at
+        train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
         # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
         step_count = min(operator.index(step_count), self.config.run.local_steps)
 
@@ -206,8 +212,20 @@ class ArrayWorker:
         self.channel_values = {name: np.zeros_like(value) for name, value in state.channel_values.items()}
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
         self.tensors = self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants)
+        self._views = dict(self.tensors)
         bits = self.config.algorithm.upload_bits
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
+
+    def _store_assigned_tensors(self) -> None:
+        """Copies each array that the caller assigned to an entry of `tensors` into the view that it replaced."""
+        if names := self.tensors.keys() ^ self._views.keys():
+            raise ValueError(f"entry {min(names)!r} was added to `tensors` or removed from it")
+        for name, view in self._views.items():
+            if (array := self.tensors[name]) is not view:
+                if np.shape(array) != view.shape:
+                    raise ValueError(f"tensors[{name!r}] has shape {np.shape(array)}, but the run's is {view.shape}")
+                view[...] = array
+                self.tensors[name] = view
 
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))
@@ -226,6 +244,7 @@ class ArrayWorker:
 
     def _create_header(self, current: Round, step_count: int, train_seconds: float) -> ContributionHeader:
         compute_seconds = train_seconds * current.local_steps / max(step_count, 1)
+        compute_seconds += self._pauses.predict_paused_seconds(current.local_steps)
         return ContributionHeader(
             run_id=self._slicing.manifest.run_id,
             round=current.number,

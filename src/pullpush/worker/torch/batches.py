@@ -1,17 +1,21 @@
 """Turns a loader into an endless stream of batches that a restarted worker does not replay from its beginning."""
 
 import itertools
-from collections.abc import Generator, Iterable, Sized
+import time
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sized
 from typing import Any, TypeVar
 
 import numpy as np
 import torch
-from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
+from torch.utils.data import DataLoader, IterableDataset
 
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
 
 Batch = TypeVar("Batch")
+
+_MAX_SKIP_SECONDS = 30.0
+"""A stream may be endless, and skipping all earlier batches could take as long as the run so far."""
 
 
 def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: int) -> Generator[Batch, None, None]:
@@ -24,24 +28,76 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
     sampler = getattr(batch_sampler, "sampler", getattr(loader, "sampler", None))
     components: list[Any] = [loader, sampler, batch_sampler, getattr(loader, "dataset", None)]
     skipped_count = 0
+    resumed_stream = None
     if past_step_count > 0:
         _reseed_generators(components, [worker_index, past_step_count])
-        is_stream = isinstance(loader, DataLoader) and isinstance(loader.dataset, IterableDataset)
-        is_ordered = sampler is None or isinstance(sampler, SequentialSampler) or not getattr(sampler, "shuffle", True)
-        if is_ordered and isinstance(loader, Sized) and not is_stream:
-            skipped_count = past_step_count % max(len(loader), 1)
+        if (length := _get_length(loader)) is not None:
+            # Skipping is harmless if an unknown sampler shuffles.
+            if not hasattr(sampler, "generator") and not getattr(sampler, "shuffle", False):
+                skipped_count = past_step_count % max(length, 1)
+        elif not isinstance(loader, Iterator) and _has_fixed_start(loader, components, past_step_count):
+            resumed_stream = _skip_stream(loader, past_step_count)
     for epoch in itertools.count(past_step_count):
-        for component in components:
-            if hasattr(component, "set_epoch"):
-                component.set_epoch(epoch)
-        is_empty = skipped_count == 0
-        for batch in itertools.islice(loader, skipped_count, None):
+        is_empty = skipped_count == 0 and resumed_stream is None
+        if resumed_stream is None:
+            _set_epoch(components, epoch)
+        batches, resumed_stream = resumed_stream or itertools.islice(loader, skipped_count, None), None
+        for batch in batches:
             is_empty = False
             yield batch
         if is_empty:
             cause = EMPTY_SHARD_CAUSE if epoch == past_step_count else "it is an iterator that cannot restart"
             raise ConfigError(f"the loader of worker {worker_index} gave no batch; {cause}")
         skipped_count = 0
+
+
+def _set_epoch(components: list[Any], epoch: int) -> None:
+    for component in components:
+        if hasattr(component, "set_epoch"):
+            component.set_epoch(epoch)
+        if isinstance(component, DataLoader) and hasattr(component.dataset, "set_epoch"):
+            component._iterator = None  # Persistent workers keep their copies of the dataset, so they must restart.
+
+
+def _get_length(loader: object) -> int | None:
+    """Returns None for a stream. A wrapper can have a `__len__` that only passes the call on to one."""
+    if not isinstance(loader, Sized) or isinstance(getattr(loader, "dataset", None), IterableDataset):
+        return None
+    try:
+        return len(loader)
+    except Exception:
+        return None
+
+
+def _has_fixed_start(loader: Iterable[Batch], components: list[Any], first_epoch: int) -> bool:
+    first_batches = []
+    for epoch in (0, first_epoch):
+        _set_epoch(components, epoch)
+        first_batches.append(list(itertools.islice(loader, 1)))
+    return bool(first_batches[0]) and _are_equal(*first_batches)
+
+
+def _are_equal(first: Any, second: Any) -> bool:
+    """Objects that cannot be compared count as equal, since skipping a shuffled stream is harmless."""
+    if isinstance(first, Mapping) and isinstance(second, Mapping):
+        return _are_equal(list(first.values()), list(second.values()))
+    if isinstance(first, list | tuple) and isinstance(second, list | tuple):
+        return len(first) == len(second) and all(map(_are_equal, first, second))
+    if isinstance(first, torch.Tensor) and isinstance(second, torch.Tensor):
+        return first.layout != torch.strided or torch.equal(first, second)
+    return not isinstance(first, np.ndarray | str | int | float) or np.array_equal(first, second)
+
+
+def _skip_stream(loader: Iterable[Batch], count: int) -> Iterator[Batch]:
+    """Returns the rest of an epoch after `count` batches, modulo its length, or after _MAX_SKIP_SECONDS."""
+    stream = itertools.islice(loader, None)
+    deadline = time.monotonic() + _MAX_SKIP_SECONDS
+    skipped_count = 0
+    for _ in itertools.islice(stream, count):
+        skipped_count += 1
+        if time.monotonic() > deadline:
+            return stream
+    return _skip_stream(loader, count % skipped_count) if 0 < skipped_count < count else stream
 
 
 def _reseed_generators(components: list[Any], entropy: list[int]) -> None:

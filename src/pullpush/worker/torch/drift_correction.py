@@ -10,7 +10,7 @@ import torch
 from torch import Tensor, nn
 
 from pullpush.worker.array_worker import ArrayWorker
-from pullpush.worker.torch.tensors import convert_to_tensor, get_learning_rate, get_tensors
+from pullpush.worker.torch.tensors import convert_to_tensor, get_learning_rate, get_tensors, list_optimizer_parameters
 
 
 @dataclass
@@ -29,6 +29,9 @@ class DriftCorrection:
         tensors = get_tensors(model)
         specs = {id(tensors[spec.name]): spec for spec in worker.layout.get_specs("parameter")}
         self._names = [spec.name for spec in specs.values()]
+        # Of parameters that are views of the same values, as in a transposed tie, only the last is corrected.
+        trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
+        owners = {_get_memory_range(parameter): specs[id(parameter)].name for parameter in trained}
         self._groups = []
         for options in optimizer.param_groups:
             group = _Group(options, names=[], parameters=[], corrections=[])
@@ -38,6 +41,8 @@ class DriftCorrection:
                     if correction.device != parameter.device or correction.stride() != parameter.stride():
                         correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
                     group.names.append(spec.name)
+                    if owners[_get_memory_range(parameter)] != spec.name:
+                        continue
                     group.parameters.append(parameter)  # not detached: a step may replace its `data`
                     group.corrections.append(correction)
             if group.names:
@@ -48,6 +53,8 @@ class DriftCorrection:
         for group in self._groups:
             learning_rate = get_learning_rate(group.options)
             group.learning_rate_sum += learning_rate
+            if not group.parameters:
+                continue
             with torch.no_grad():
                 torch._foreach_add_(group.parameters, group.corrections, alpha=learning_rate)
 
@@ -55,3 +62,7 @@ class DriftCorrection:
         """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""
         sums = {name: group.learning_rate_sum for group in self._groups for name in group.names}
         return dict.fromkeys(self._names, 0.0) | sums
+
+
+def _get_memory_range(tensor: Tensor) -> tuple[torch.device, int, int]:
+    return tensor.device, tensor.data_ptr(), tensor.numel()

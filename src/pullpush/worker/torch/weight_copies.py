@@ -1,10 +1,11 @@
 """Refuses an optimizer that writes its own copy of the weights back, which would undo the synchronization.
 
-Having a copy is harmless (ASGD, Prodigy), so both checks observe the optimizer's steps instead of its state.
+Having a copy is harmless (ASGD, Prodigy), so the check observes the optimizer's steps instead of its state.
 """
 
 import copy
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -13,17 +14,13 @@ from torch.optim import Optimizer
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.model_checks import sample_values
-from pullpush.worker.torch.tensors import list_optimizer_parameters
 
 _PROBE_STEP_COUNT = 24
 _MIN_PROBE_SIZE = 16
 _MAX_UNDONE_FRACTION = 0.05
-_MAX_SAMPLE_COUNT = 64
-_SAMPLED_TENSOR_COUNT = 8
-_MIN_CHANGED_COUNT = 8
+_MAX_FORGOTTEN_FRACTION = 0.2
 _MIN_COSINE = 0.99
-_MIN_ROLLBACK_FRACTION = 0.95
-_CONSEQUENCE = (
+WRITE_BACK_CONSEQUENCE = (
     "as Lookahead, schedule-free optimizers and master weights do; that would undo each round's synchronization, so "
     "use a plain optimizer such as SGD or AdamW (the outer step already acts as Lookahead does)"
 )
@@ -36,12 +33,14 @@ def check_optimizer(optimizer: Optimizer) -> None:
         try:
             with torch.random.fork_rng(devices=[]), warnings.catch_warnings(action="ignore"):
                 undone_fraction = _measure_undone_fraction(_copy_optimizer(optimizer))
+                if undone_fraction <= _MAX_UNDONE_FRACTION:
+                    undone_fraction = _measure_forgotten_fraction(optimizer)
         except Exception:  # A valid optimizer may be impossible to copy, or may need a loss to step.
             undone_fraction = 0.0
         if undone_fraction > _MAX_UNDONE_FRACTION:
             raise ConfigError(
                 f"optimizer {name} undid {undone_fraction:.0%} of a change of the weights in {_PROBE_STEP_COUNT} "
-                f"steps, so it writes its own copy of them back, {_CONSEQUENCE}"
+                f"steps, so it writes its own copy of them back, {WRITE_BACK_CONSEQUENCE}"
             )
     if not isinstance(optimizer, Optimizer) or not hasattr(optimizer, "_optimizer_step_post_hooks"):
         raise ConfigError(
@@ -60,7 +59,28 @@ def _copy_optimizer(optimizer: Optimizer) -> Any:
 
 
 def _measure_undone_fraction(optimizer: Any) -> float:
-    """Shifts some weights between steps at a negligible rate. Returns the largest part of a shift that is undone."""
+    """Returns the largest part of a shift that the steps undo, in the shift's direction."""
+    samples = _run_probe(optimizer, lambda weights: 0.1 * weights.abs() + 0.1)
+    return max(_get_fraction_along(final - shifted, original - shifted) for original, shifted, final in samples)
+
+
+def _measure_forgotten_fraction(optimizer: Optimizer) -> float:
+    """Compares steps with and without a shift, for an optimizer whose own steps hide the direction, such as FTRL."""
+    controls = _run_probe(_copy_optimizer(optimizer), torch.zeros_like)
+    # Normalizing the weights changes a small shift only a little.
+    samples = _run_probe(_copy_optimizer(optimizer), lambda weights: 0.1 * weights.abs().mean())
+    largest = 0.0
+    for (original, shifted, final), (*_, control) in zip(samples, controls, strict=True):
+        is_usable = (shifted != original) & (control != 0)  # Pruning forgets the shift of a weight that it zeroes.
+        if is_usable.sum() >= _MIN_PROBE_SIZE:
+            fractions = 1 - (final - control)[is_usable] / (shifted - original)[is_usable]
+            largest = max(largest, float(fractions.quantile(0.25)))  # A clamp undoes up to half of the shifts.
+    return largest if largest > _MAX_FORGOTTEN_FRACTION else 0.0
+
+
+def _run_probe(optimizer: Any, compute_shift: Callable[[Tensor], Tensor]) -> list[tuple[Tensor, Tensor, Tensor]]:
+    """Shifts some weights between steps at a negligible rate. Returns their original, shifted and final samples."""
+    torch.default_generator.manual_seed(0)
     for group in optimizer.param_groups:
         if group.get("lr"):
             group["lr"] = 1e-8
@@ -84,14 +104,11 @@ def _measure_undone_fraction(optimizer: Any) -> float:
     take_step()
     original_values = [sample_values(parameter) for parameter in parameters]
     for parameter in parameters:
-        parameter.data += draw_values(parameter).sign() * (0.1 * parameter.data.abs() + 0.1)
+        parameter.data += draw_values(parameter).sign() * compute_shift(parameter.data)
     shifted_values = [sample_values(parameter) for parameter in parameters]
     for _ in range(_PROBE_STEP_COUNT):
         take_step()
-    return max(
-        _get_fraction_along(sample_values(parameter) - shifted, original - shifted)
-        for parameter, original, shifted in zip(parameters, original_values, shifted_values, strict=True)
-    )
+    return list(zip(original_values, shifted_values, map(sample_values, parameters), strict=True))
 
 
 def _select_parameters(optimizer: Optimizer) -> list[Tensor]:
@@ -104,55 +121,6 @@ def _select_parameters(optimizer: Optimizer) -> list[Tensor]:
             if parameter.requires_grad and parameter.numel() > 0:
                 selected.setdefault((index, parameter.dtype, parameter.ndim), parameter)
     return list(selected.values())
-
-
-class WriteBackDetector:
-    """Detects a wrapper or a loop that moves the weights toward an earlier value of theirs, after `optimizer.step()`.
-
-    It records a sample of the weights from its construction through the first steps. Clamps, normalization and weight
-    decay move in other directions, and a rollback moves the whole way, so they pass.
-    """
-
-    def __init__(self, optimizer: Optimizer) -> None:
-        parameters = list_optimizer_parameters(optimizer)
-        trainable = [parameter for parameter in parameters if parameter.requires_grad and parameter.numel() > 0]
-        stride = max(1, len(trainable) // _SAMPLED_TENSOR_COUNT)
-        self._parameters = trainable[::stride]
-        self._samples: list[Tensor] = []
-        self._has_unchecked_step = False
-        self.is_recording = bool(self._parameters)
-        self.record_weights()
-
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def record_weights(self, *, is_step: bool = False) -> None:
-        """Call after each step while `is_recording`, and after the worker has replaced the weights."""
-        self._has_unchecked_step = False
-        if self.is_recording:
-            self._samples.append(self._sample_weights())
-            self._has_unchecked_step = is_step
-            self.is_recording = len(self._samples) < _MAX_SAMPLE_COUNT
-
-    def check_weights(self) -> None:
-        """Call between batches. Raises ConfigError if the change since the last step is a write-back."""
-        if not self._has_unchecked_step:
-            return
-        self._has_unchecked_step = False
-        after_step = self._samples[-1]
-        change = self._sample_weights() - after_step
-        if change.count_nonzero() < _MIN_CHANGED_COUNT:
-            return
-        if _get_fraction_along(change, -after_step) != 0:  # toward zero, which is weight decay
-            return
-        for earlier in self._samples[:-1]:
-            fraction = _get_fraction_along(change, earlier - after_step)
-            if 0 < fraction < _MIN_ROLLBACK_FRACTION:
-                raise ConfigError(
-                    f"after optimizer.step(), the loop or a wrapper moved the weights {fraction:.0%} of the way back "
-                    f"to an earlier copy, {_CONSEQUENCE}"
-                )
-
-    def _sample_weights(self) -> Tensor:
-        return torch.cat([sample_values(parameter) for parameter in self._parameters])
 
 
 def _get_fraction_along(change: Tensor, path: Tensor) -> float:

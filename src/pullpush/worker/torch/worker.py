@@ -9,6 +9,7 @@ from typing import Any, Self
 import torch
 from torch import nn
 
+from pullpush.errors import ConfigError
 from pullpush.worker.array_worker import ArrayWorker, Round
 from pullpush.worker.environment import load_worker_config
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
@@ -36,7 +37,8 @@ from pullpush.worker.torch.tensors import (
     load_start,
     store_local_model,
 )
-from pullpush.worker.torch.weight_copies import WriteBackDetector, check_optimizer
+from pullpush.worker.torch.weight_copies import check_optimizer
+from pullpush.worker.torch.write_back import WriteBackDetector
 
 _OptimizerState = dict[torch.Tensor, Any]
 
@@ -147,6 +149,11 @@ class Worker:
                 yield next(batches)
 
     def _begin_step(self, *arguments: object) -> None:
+        if self._has_begun and self.round is None:
+            raise ConfigError(
+                "optimizer.step() after the run has ended would change the final model; put a prefetcher inside "
+                "iterate(), not around it, or close the Worker before training further"
+            )
         self._is_stepping = True
         if not self._has_begun:
             self._initial_samples = None  # A trial step, as before timing or compiling, is meant to be discarded.
@@ -163,8 +170,7 @@ class Worker:
             average_second_moments(optimizer, self._averaged_parameters, self.step_count)
             self.step_count += 1
             self._batch_step_count += 1
-            if self._write_back_detector.is_recording:
-                self._write_back_detector.record_weights(is_step=True)
+            self._write_back_detector.record_weights()
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _check_bypass(self, detector: BypassDetector) -> None:
@@ -176,11 +182,11 @@ class Worker:
         if self.round is None:
             return False
         self._schedule.check_rates()
-        self._write_back_detector.check_weights()
         batch_step_count = self._batch_step_count
         if batch_step_count > 0:
             self._batch_step_count = 0
             self._stall_detector.reset()
+            self._write_back_detector.record_batch()
             has_unit_changed = self._schedule.infer_unit(batch_step_count)
             has_wrong_rate = has_unit_changed and self.round.schedule_round > 0
             if not has_wrong_rate and self._needs_calibration_step():
@@ -250,6 +256,7 @@ class Worker:
 
     def _finish_round(self, current: Round) -> None:
         check_ownership(self._model, self._optimizer)
+        self._write_back_detector.check_weights()
         if self._batch_norm:
             self._batch_norm.finish_round(self.step_count, current.outer_momentum)
         store_local_model(self._model, self.array_worker)
@@ -257,10 +264,17 @@ class Worker:
             self._on_round_end(self.array_worker)
             self._schedule.check_rates()
         outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
-        if outcome.reason == "non-finite":
+        # No server checks the update of a worker that is late.
+        if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
             self._reset_optimizer()
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
+
+    def _has_diverged(self) -> bool:
+        states = [state for state in self._optimizer.state.values() if isinstance(state, dict)]
+        values = [*get_tensors(self._model).values(), *(value for state in states for value in state.values())]
+        tensors = [value for value in values if isinstance(value, torch.Tensor) and not value.is_sparse]
+        return not all(tensor.isfinite().all() for tensor in tensors)
 
     def _reset_optimizer(self, state: _OptimizerState | None = None) -> None:
         self._optimizer.zero_grad()

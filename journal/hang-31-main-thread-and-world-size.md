@@ -1,0 +1,22 @@
+# HANG-31: crashes after the main thread's end, and from WORLD_SIZE
+
+Found by the fault suite (seed 601) and a trial of common scripts.
+
+## Symptom and cause
+
+Python's executors refuse work once the main thread has ended, so `Client` and `Worker` in another thread raised
+RuntimeError.
+
+## Fix
+
+From then on, their event loop runs that work itself.
+
+## Test
+
+`test_worker_and_client_outlive_the_main_thread` in tests/pytorch/test_final_and_late_models.py.
+
+## Still open
+
+A script that starts a process group if `WORLD_SIZE` exceeds 1 still crashes. Without the variable, scripts that take
+`data[rank::world_size]` would silently train on overlapping shards, which is worse. An expected failure in
+tests/pytorch/test_open_bugs.py shows it.

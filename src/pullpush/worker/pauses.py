@@ -1,0 +1,70 @@
+"""Separates a loop's pauses, such as validation or a checkpoint, from its step rate."""
+
+import statistics
+from collections import deque
+from itertools import pairwise
+
+MIN_PAUSE_SECONDS = 0.25
+MIN_PAUSE_FACTOR = 10
+"""A pause is at least this many times as long as the usual step."""
+_MIN_STEP_SAMPLE_COUNT = 3
+_STEP_SAMPLE_COUNT = 32
+_PAUSE_SAMPLE_COUNT = 6
+
+
+class PauseTracker:
+    """Finds pauses in the times between steps, and predicts those of the next round. Times are monotonic."""
+
+    def __init__(self) -> None:
+        self.paused_seconds = 0.0
+        """In the open round."""
+        self._step_seconds = deque[float](maxlen=_STEP_SAMPLE_COUNT)
+        self._pause_seconds = deque[float](maxlen=_PAUSE_SAMPLE_COUNT)
+        self._pause_positions = deque[int](maxlen=_PAUSE_SAMPLE_COUNT)
+        self._position = 0
+        """The steps of all rounds so far."""
+        self._was_slow = False
+        self.start_round(0.0)
+
+    def start_round(self, now: float) -> None:
+        """Notes that the local steps begin."""
+        self.paused_seconds = 0.0
+        self._step_count = 0
+        self._stepped_at = now
+        self._paused_until = float("-inf")
+
+    def record_steps(self, step_count: int, now: float) -> None:
+        """Takes the number of steps in the open round so far."""
+        added_count = step_count - self._step_count
+        self._step_count = step_count
+        if added_count <= 0:
+            return
+        seconds = now - self._stepped_at
+        self._stepped_at = now
+        self._position += added_count
+        is_slow = False
+        if seconds > MIN_PAUSE_SECONDS and len(self._step_seconds) >= _MIN_STEP_SAMPLE_COUNT:
+            usual_seconds = added_count * statistics.median(self._step_seconds)
+            is_slow = seconds > MIN_PAUSE_FACTOR * usual_seconds
+            if is_slow and not self._was_slow:  # Several slow steps in a row are a new step rate.
+                self.paused_seconds += seconds - usual_seconds
+                self._paused_until = now
+                self._pause_seconds.append(seconds - usual_seconds)
+                self._pause_positions.append(self._position)
+        self._was_slow = is_slow
+        self._step_seconds.append(seconds / added_count)
+
+    def extend_deadline(self, due_at: float) -> float:
+        """Returns when the round is due. If it is still open after a pause beyond `due_at`, the others paused too."""
+        return due_at + self.paused_seconds if self._paused_until > due_at + MIN_PAUSE_SECONDS else due_at
+
+    def predict_paused_seconds(self, step_count: int) -> float:
+        """Returns the pauses within the next `step_count` steps, if they keep their period."""
+        if len(self._pause_positions) < 2:
+            return 0.0
+        period = statistics.median_low(later - earlier for earlier, later in pairwise(self._pause_positions))
+        elapsed_count = self._position - self._pause_positions[-1]
+        if elapsed_count > 2 * period:
+            return 0.0
+        pause_count = (elapsed_count + step_count) // period - elapsed_count // period
+        return pause_count * statistics.median_low(self._pause_seconds)
