@@ -61,10 +61,11 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     cluster_file = init_arguments[1]
     bundles = cluster_file.with_name("bundles")
     credentials = cluster_file.with_name("credentials")
-    assert list_files(bundles / "gpu-b") == {"cluster.toml", "ca.pem", "worker-1.pem"}
+    assert list_files(bundles / "gpu-b") == {"cluster.toml", "host.name", "ca.pem", "worker-1.pem"}
     assert list_files(bundles / "127.0.0.3") == {
         *("cluster.toml", "initial.safetensors", "ca.pem", "etcd-ca.pem", "log-client.pem", "sketch.seed"),
         "run.id",
+        "host.name",
         *(f"{role}-{role}-1.pem" for role in ("coordinator", "aggregator", "replica", "etcd")),
     }
     assert all(path.stat().st_mode & 0o077 == 0 for path in bundles.glob("*/credentials/*"))
@@ -75,7 +76,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     cluster_file.write_text((text + ADDED_WORKER).replace("127.0.0.4", "127.0.0.5"), "utf-8-sig", newline="\r\n")
     assert "differs from these options" in run_pullpush(*init_arguments, expected_code=2).stderr
     run_pullpush("init", cluster_file)
-    assert list_files(bundles / "gpu-d") == {"cluster.toml", "ca.pem", "worker-3.pem"}
+    assert list_files(bundles / "gpu-d") == {"cluster.toml", "host.name", "ca.pem", "worker-3.pem"}
     assert Config.load(bundles / "gpu-a" / "cluster.toml").document == Config.load(cluster_file).document
     assert [name for name in issued if (credentials / name).read_bytes() != issued[name]] == ["etcd-etcd-2.pem"]
     assert "127.0.0.5" in str(load_certificate(bundles / "127.0.0.5" / "credentials" / "etcd-etcd-2.pem").extensions)
@@ -303,7 +304,7 @@ def test_workers_of_a_host_with_both_roles_get_no_server_key(tmp_path):
         result = json.loads(run_pullpush("init", tmp_path, *options, "--json", "--", *SCRIPT).stdout)
         server_bundle = Path(result["bundles"][host])
         worker_bundle = Path(result["worker_bundles"][host])
-        assert list_files(worker_bundle) == {"cluster.toml", "ca.pem", "worker-0.pem"}
+        assert list_files(worker_bundle) == {"cluster.toml", "host.name", "ca.pem", "worker-0.pem"}
         assert "worker-0.pem" not in list_files(server_bundle)
         shutil.copy(worker_bundle / "credentials" / "worker-0.pem", server_bundle / "credentials")
         assert "has a server's keys" in run_pullpush("workers", server_bundle, "--", *SCRIPT, expected_code=2).stderr
@@ -343,7 +344,7 @@ def test_host_runs_only_its_admitted_workers(tmp_path):
         path = tmp_path / "cluster.toml"
         path.write_text(path.read_text().replace("[run]", "[run]\nrevoked_workers = [0]"))
         run_pullpush("init", tmp_path)
-        assert list_files(tmp_path / "bundles" / "gpu") == {"cluster.toml", "ca.pem", "worker-1.pem"}
+        assert list_files(tmp_path / "bundles" / "gpu") == {"cluster.toml", "host.name", "ca.pem", "worker-1.pem"}
         with start_pullpush("server", tmp_path / "bundles" / host):
             output = run_pullpush("workers", tmp_path / "bundles" / "gpu", "--", *SCRIPT).stdout
     assert [line.split(" of ")[0] for line in output.splitlines()] == ["rank 1", "finished"]

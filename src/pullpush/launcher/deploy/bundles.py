@@ -22,6 +22,8 @@ RUN_ID_FILE_NAME = "run.id"
 """Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
 
 REVISION_FILE_NAME = "revision.json"
+HOST_FILE_NAME = "host.name"
+"""Names a bundle's host, which may still hold the certificate of a server or a worker that has moved."""
 
 BUNDLES_DIRECTORY_NAME = "bundles"
 WORKER_BUNDLES_DIRECTORY_NAME = "worker-bundles"
@@ -114,6 +116,7 @@ def write_bundles(config: Config) -> list[Bundle]:
                 path.unlink()  # a copy of a file that now belongs to another bundle
         for name in names:
             _copy_file(source / name, credentials / name, 0o600)
+        files.write_atomically(credentials / HOST_FILE_NAME, [bundle.host.encode()], 0o600)
         if bundle.is_for_servers and bundle.host in model_hosts:
             _copy_file(config.initial_model_path, bundle.directory / run.initial_model, 0o644)
     first_path, *other_paths = (bundle.directory / CLUSTER_FILE_NAME for bundle in bundles)

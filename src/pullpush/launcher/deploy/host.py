@@ -11,6 +11,7 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, WorkerConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.launcher.deploy.bundles import (
+    HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
     WORKER_BUNDLES_DIRECTORY_NAME,
     get_admitted_indices,
@@ -46,6 +47,9 @@ def select_host(config: Config, host: str | None) -> str:
     candidates = (
         [host] if host else list({bundle.host for bundle in bundles if bundle.credential_names <= present_names})
     )
+    if len(candidates) > 1 and HOST_FILE_NAME in present_names:
+        bundle_host = (directory / HOST_FILE_NAME).read_text(errors="replace").strip()
+        candidates = [bundle_host] if bundle_host in candidates else candidates
     if len(candidates) == 1 and candidates[0] in known_hosts:
         return candidates[0]
     if not candidates:
