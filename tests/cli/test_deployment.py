@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -77,8 +78,11 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     assert "differs from these options" in run_pullpush(*init_arguments, expected_code=2).stderr
     run_pullpush("init", cluster_file)
     assert list_files(bundles / "gpu-d") == {"cluster.toml", "host.name", "ca.pem", "worker-3.pem"}
-    assert Config.load(bundles / "gpu-a" / "cluster.toml").document == Config.load(cluster_file).document
-    assert [name for name in issued if (credentials / name).read_bytes() != issued[name]] == ["etcd-etcd-2.pem"]
+    document = Config.load(cluster_file).document
+    expected_document = msgspec.structs.replace(document, run=msgspec.structs.replace(document.run, revision=2))
+    assert Config.load(bundles / "gpu-a" / "cluster.toml").document == expected_document
+    changed_names = {name for name in issued if (credentials / name).read_bytes() != issued[name]}
+    assert changed_names == {"etcd-etcd-2.pem", "revision.json"}
     assert "127.0.0.5" in str(load_certificate(bundles / "127.0.0.5" / "credentials" / "etcd-etcd-2.pem").extensions)
     assert "has no ca.key" in run_pullpush("init", bundles / "127.0.0.2" / "cluster.toml", expected_code=2).stderr
 
