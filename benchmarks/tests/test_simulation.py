@@ -178,7 +178,7 @@ def test_results_do_not_depend_on_the_state_of_the_kernel_cache(tmp_path):
         return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2], text=True).split()
 
     cold_hashes = compute_model_hashes()
-    assert list(tmp_path.rglob("backprop.train-*.nbc")) and list(tmp_path.rglob("sketch._measure_blocks-*.nbc"))
+    assert list(tmp_path.rglob("backprop.train-*.nbc")) and list(tmp_path.rglob("sketch._measure_blocks_*.nbc"))
     assert compute_model_hashes() == cold_hashes
     # The kernels compile in a constant from another file, so a change of it must not be answered from the cache.
     assert compute_model_hashes("3")[1] != cold_hashes[1]

@@ -30,6 +30,9 @@ class StubTransport:
         self.broken = broken
         self.requests = []
 
+    def get_replicas(self):
+        return {replica.name: replica for replica in self.config.get_servers("replica")}
+
     @contextlib.asynccontextmanager
     async def request(self, name, path, idle_seconds):
         content = CONTENT + path.encode()

@@ -43,6 +43,8 @@ def _describe_state(term: Term, collector: Collector, is_finished: bool) -> tupl
         return "finished" if is_finished else "committing", "the final round is committed"
 
     due_at = collector.sealed_at if term.attempt_id else collector.state.deadline_at
+    if due_at is not None and not collector.abandoned_count:  # A sealed round has no attempt while it is weighed.
+        due_at = max(due_at, collector.sealed_at)
     is_overdue = due_at is not None and time.monotonic() > due_at + PAUSE_SECONDS
     replica_sets = term.get_replica_sets(term.run.membership)
     failing = term.replicas.errors.keys() & term.replicas.pending

@@ -1,0 +1,17 @@
+"""WRONG-20: the state of a round between its seal and its attempt."""
+
+import time
+from unittest import mock
+
+import pytest
+
+from pullpush.server.coordinator.status import _describe_state
+
+
+@pytest.mark.parametrize(("seconds_since_seal", "expected_state"), [(0, "collecting"), (100, "paused")])
+def test_stalled_round_is_no_longer_paused_once_it_is_sealed(seconds_since_seal, expected_state):
+    term = mock.MagicMock(attempt_id=None, **{"replicas.pending": set(), "config.quorum": 1})
+    collector = mock.MagicMock(failure=None, abandoned_count=0, **{"fleet.connected": {0}, "state.contributions": {}})
+    collector.state.deadline_at = time.monotonic() - 50
+    collector.sealed_at = time.monotonic() - seconds_since_seal
+    assert _describe_state(term, collector, is_finished=False)[0] == expected_state
