@@ -11,6 +11,7 @@ from pullpush.server.coordinator.status import _describe_state
 @pytest.mark.parametrize(("seconds_since_seal", "expected_state"), [(0, "collecting"), (100, "paused")])
 def test_stalled_round_is_no_longer_paused_once_it_is_sealed(seconds_since_seal, expected_state):
     term = mock.MagicMock(attempt_id=None, **{"replicas.pending": set(), "config.quorum": 1})
+    term.run.head.commit.is_final = False
     collector = mock.MagicMock(failure=None, abandoned_count=0, **{"fleet.connected": {0}, "state.contributions": {}})
     collector.state.deadline_at = time.monotonic() - 50
     collector.sealed_at = time.monotonic() - seconds_since_seal
