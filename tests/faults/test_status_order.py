@@ -1,5 +1,8 @@
 """`status` follows the committed state, and never shows an older round than was committed before it was called."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +13,8 @@ from pullpush.config import Config
 from pullpush.inspection.overview import read_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.launcher.local.local_cluster import has_stored_final_round
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.coordinator.service import Coordinator
 
 
 def test_deposed_leader_reports_no_old_round(tmp_path):
@@ -28,7 +33,6 @@ def test_deposed_leader_reports_no_old_round(tmp_path):
             client.get_status()
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-20: `status` counts the majority by the cluster file")
 def test_finished_run_stays_finished_when_the_file_lists_replicas_that_never_joined(tmp_path):
     with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, rounds=2) as cluster:
         cluster.start(*cluster.processes)
@@ -40,3 +44,24 @@ def test_finished_run_stays_finished_when_the_file_lists_replicas_that_never_joi
         assert has_stored_final_round(Config.load(path))
         with Client(path) as client:
             assert read_overview(client, RunFiles(path, path))[0].state == "finished"
+
+
+def test_leader_that_nothing_confirms_reports_no_head(tmp_path):
+    async def read_status(config, is_leading):
+        coordinator = Coordinator(config, "coordinator-0")
+        coordinator._is_elected = True
+        status = replace(await coordinator._handle_status(None, None), head="old head")
+        leader = coordinator._leader = Mock(get_status=lambda: status)
+        leader.term.config = config
+        leader.term.source.read_view = AsyncMock(return_value=ReplicaView(config, {}))
+        leader.term.log.is_leading = AsyncMock(side_effect=[is_leading])
+        try:
+            return await coordinator._handle_status(None, None)
+        finally:
+            await coordinator.transport.close()
+
+    with FaultCluster(tmp_path, use_etcd=False) as cluster:
+        assert asyncio.run(read_status(cluster.config, True)).head == "old head"
+        assert asyncio.run(read_status(cluster.config, UnavailableError("no quorum"))).head is None
+        with pytest.raises(UnavailableError, match="has ended"):
+            asyncio.run(read_status(cluster.config, False))

@@ -15,6 +15,7 @@ from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import DOWN_WEIGHTED_WINDOW, LEFT_OUT_WINDOW, LeftOutWorker, RunStatistics
 from pullpush.inspection.server_health import probe_servers
 from pullpush.protocol.messages import RunStatus
+from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.failure_file import read_failure_file
 
 STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
@@ -60,9 +61,9 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
     sites = config.worker_sites if config else files.load_worker_sites()
     overview = Overview(state="archived", reason="the run had not finished", site_sizes=dict(Counter(sites)))
     if config:
-        _add_server_states(overview, client, config)
-        answer_count = len([replica for replica in overview.replicas.values() if replica.round is not None])
-        if answer_count < config.replica_majority and (answer_count or not config.is_single_host):
+        view = _add_server_states(overview, client, config)
+        holders = [name for name, status in view.statuses.items() if status.head]
+        if not view.replica_sets.has_majority(holders) and (holders or not config.is_single_host):
             return overview, None
     with contextlib.suppress(UnavailableError):
         head = client.get_head()
@@ -103,7 +104,7 @@ def estimate_remaining_seconds(leader: RunStatus, finish_by: datetime | None, no
     return max(min(leader.remaining_seconds, (finish_by - now).total_seconds()), 0)
 
 
-def _add_server_states(overview: Overview, client: Client, config: Config) -> None:
+def _add_server_states(overview: Overview, client: Client, config: Config) -> ReplicaView:
     with ThreadPoolExecutor(1) as pool:  # Both can take seconds when a site is cut off.
         pending_health = pool.submit(asyncio.run, probe_servers(config))
         try:
@@ -134,3 +135,4 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> No
                 round_number, replica.free_bytes, problem, replica.is_loaded
             )
     overview.servers = {name: name not in unreachable for name in config.servers}
+    return ReplicaView(config, health.replicas)
