@@ -134,6 +134,22 @@ def test_warm_start_whose_buffers_overflow_float16_takes_steps(tmp_path):
     assert model[1].running_var.min() > 1e4
 
 
+def test_restarted_worker_keeps_the_committed_function_and_no_step_on_committed_statistics(tmp_path):
+    model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    with start_cluster(tmp_path, model, rounds=2, local_steps=5, algorithm=ALGORITHM) as cluster:
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for batch in itertools.takewhile(lambda _: worker.round.number == 1, worker.iterate(create_batches(5))):
+                take_step(model, optimizer, batch)
+        expected = copy.deepcopy(model).eval()
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            batches = worker.iterate(create_batches(1, lambda images: 3 * images))
+            take_step(model, optimizer, next(batches))
+            images, _ = next(batches)
+            assert worker.step_count == 0
+            torch.testing.assert_close(model(images), expected(images), rtol=0, atol=0.01)
+
+
 def test_empty_batches_leave_the_buffers_unchanged(tmp_path):
     model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
     expected = copy.deepcopy(model[1])

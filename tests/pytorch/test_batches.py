@@ -54,6 +54,7 @@ def take_values(loader, past_step_count, batch_count):
         lambda: DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)),
         lambda: DataLoader(VALUES, batch_sampler=BatchSampler(DistributedSampler(VALUES, 1, 0), 10, False)),
         lambda: DataLoader(ShuffledStream(), 10),
+        lambda: Prefetcher(Prefetcher(DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)))),
         lambda: DataLoader(EpochStream(), 10, num_workers=1, persistent_workers=True),
     ],
 )

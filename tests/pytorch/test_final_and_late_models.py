@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 from harness.torch_training import PLAIN_AVERAGE, create_batches, read_state_dict, start_cluster, take_step
-from pullpush import Client, Worker, evaluate_commits
+from pullpush import ArrayWorker, Client, Worker, evaluate_commits
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.weight_copies import check_optimizer
 
@@ -63,6 +63,42 @@ def test_worker_that_diverges_in_a_round_that_commits_without_it_resets_its_opti
             take_step(model, optimizer, (inputs * torch.nan, labels))
             train_model(create_model(), cluster)
     assert not optimizer.state
+
+
+class WrappingOptimizer(torch.optim.Optimizer):
+    def __init__(self, parameters, **options):
+        super().__init__(parameters, options)
+        self.base_optimizer = torch.optim.SGD(self.param_groups, **options)
+
+    def step(self):
+        self.base_optimizer.step()
+
+
+@pytest.mark.parametrize(("optimizer_class", "skips_nan"), [(WrappingOptimizer, False), (torch.optim.SGD, True)])
+def test_one_nan_batch_costs_one_attempt(tmp_path, optimizer_class, skips_nan):
+    model = create_model()
+    optimizer = optimizer_class(model.parameters(), lr=0.05, momentum=0.9)
+    with (
+        start_cluster(tmp_path, model, rounds=1, local_steps=5) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        for index, (inputs, labels) in enumerate(worker.iterate(create_batches(0))):
+            assert index < (300 if skips_nan else 10)
+            if not skips_nan or model(inputs).isfinite().all():
+                take_step(model, optimizer, (inputs * (1 if index else torch.nan), labels))
+    assert model.weight.isfinite().all()
+
+
+def test_array_that_is_assigned_to_tensors_is_contributed(tmp_path):
+    model = nn.Linear(1, 1, bias=False)
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=1, algorithm=PLAIN_AVERAGE) as cluster,
+        ArrayWorker({"weight": model.weight.detach().numpy()}, cluster.config.path, index=0) as worker,
+    ):
+        while worker.begin_round():
+            worker.tensors["weight"] = worker.tensors["weight"] / 2
+            worker.finish_round(1, 0.1)
+    assert worker.tensors["weight"].item() == pytest.approx(model.weight.item() / 4)
 
 
 def test_prefetched_batch_cannot_change_the_final_model(tmp_path):

@@ -68,14 +68,15 @@ def get_options(optimizer):
     return optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]
 
 
+@pytest.mark.parametrize("saved_step", [240, 262])
 @pytest.mark.parametrize(("name", "checkpoint"), CASES)
-def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, checkpoint):
+def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, checkpoint, saved_step):
     optimizer = create_optimizer()
     scheduler = SCHEDULERS[name](optimizer)
     expected = []
     for step in range(STEP_COUNT - 1):
         expected.append(get_options(optimizer))
-        if step == 240:
+        if step == saved_step:
             optimizer_state, scheduler_state = copy.deepcopy((optimizer.state_dict(), scheduler.state_dict()))
         scheduler.step()
 
@@ -93,6 +94,17 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
         for step in range(LOCAL_STEPS):
             schedule.begin_step(step)
             assert get_options(optimizer) == pytest.approx(expected[schedule_round * LOCAL_STEPS + step], rel=1e-9)
+
+
+def test_scheduler_that_is_stepped_after_every_fifth_step_is_refused():
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["exponential"](optimizer)
+    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS)
+    with pytest.raises(ConfigError, match="not once per optimizer step"):
+        for step in range(LOCAL_STEPS):
+            if step % 5 == 0:
+                scheduler.step()
+            schedule.infer_unit()
 
 
 def start_schedule(get_factor, unit=None):

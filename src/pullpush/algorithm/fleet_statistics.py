@@ -28,6 +28,8 @@ MIN_TRACKED_BATCH_COUNT = 20
 MAX_OUTPUT_SIZE = 2.0
 MIN_OUTPUT_DEVIATION = 0.15
 """Buffers fit a worker's data if a typical channel's root mean square and standard deviation are within these."""
+LATER_ROUND_TOLERANCE = 10.0
+"""Widens both limits after round 1, when the buffers are the fleet's own and a large offset is the worker's skew."""
 MAX_INPUT_SIZE_FACTOR = 1.6
 """In round 1, the root mean square of the first layer's output must be within this factor of 1."""
 MAX_INPUT_DEVIATION_FACTOR = 1.25
@@ -147,8 +149,9 @@ class FleetStatistics:
         """
         with np.errstate(over="ignore", divide="ignore"):
             log_sizes = np.log(self._offsets[0] ** 2 + np.exp(2 * self._offsets[1])) / 2
-        is_too_large = self._average_by_layer(log_sizes) > math.log(MAX_OUTPUT_SIZE)
-        is_too_small = self._average_by_layer(self._offsets[1]) < math.log(MIN_OUTPUT_DEVIATION)
+        tolerance = 1 if self._round_number == 1 else LATER_ROUND_TOLERANCE
+        is_too_large = self._average_by_layer(log_sizes) > math.log(MAX_OUTPUT_SIZE * tolerance)
+        is_too_small = self._average_by_layer(self._offsets[1]) < math.log(MIN_OUTPUT_DEVIATION / tolerance)
         has_overflowed = self._average_by_layer((batch_counts > 0) & ~self._get_is_measured()) > 0
         is_unfit = self._is_calibrating & (is_too_large | is_too_small | has_overflowed)
         is_first_layer = self._layer_indices == 0

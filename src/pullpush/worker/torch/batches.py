@@ -24,16 +24,20 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
     After such rounds, a loader that shuffles gets a new seed, and one in fixed order skips that many batches, modulo
     its length. Epochs are numbered from `past_step_count`, so that `set_epoch` does not repeat an earlier order.
     """
-    batch_sampler = getattr(loader, "batch_sampler", None)
-    sampler = getattr(batch_sampler, "sampler", getattr(loader, "sampler", None))
-    components: list[Any] = [loader, sampler, batch_sampler, getattr(loader, "dataset", None)]
+    components: list[Any] = []
+    is_shuffled = False
+    for part in _list_loaders(loader):
+        batch_sampler = getattr(part, "batch_sampler", None)
+        sampler = getattr(batch_sampler, "sampler", getattr(part, "sampler", None))
+        components += [part, sampler, batch_sampler, getattr(part, "dataset", None)]
+        is_shuffled |= hasattr(sampler, "generator") or bool(getattr(sampler, "shuffle", False))
     skipped_count = 0
     resumed_stream = None
     if past_step_count > 0:
         _reseed_generators(components, [worker_index, past_step_count])
         if (length := _get_length(loader)) is not None:
             # Skipping is harmless if an unknown sampler shuffles.
-            if not hasattr(sampler, "generator") and not getattr(sampler, "shuffle", False):
+            if not is_shuffled:
                 skipped_count = past_step_count % max(length, 1)
         elif not isinstance(loader, Iterator) and _has_fixed_start(loader, components, past_step_count):
             resumed_stream = _skip_stream(loader, past_step_count)
@@ -49,6 +53,18 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
             cause = EMPTY_SHARD_CAUSE if epoch == past_step_count else "it is an iterator that cannot restart"
             raise ConfigError(f"the loader of worker {worker_index} gave no batch; {cause}")
         skipped_count = 0
+
+
+def _list_loaders(loader: object) -> list[object]:
+    """Returns `loader` and the iterables that it wraps, as a prefetcher or a progress bar does."""
+    loaders = [loader]
+    for wrapper in loaders:
+        if isinstance(wrapper, DataLoader):
+            continue
+        for value in getattr(wrapper, "__dict__", {}).values():
+            if isinstance(value, Iterable) and hasattr(value, "__dict__") and id(value) not in map(id, loaders):
+                loaders.append(value)
+    return loaders
 
 
 def _set_epoch(components: list[Any], epoch: int) -> None:

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import ChainedScheduler, LambdaLR, LRScheduler, SequentialLR
+from torch.optim.lr_scheduler import ChainedScheduler, CosineAnnealingWarmRestarts, LambdaLR, LRScheduler, SequentialLR
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
@@ -49,6 +49,7 @@ class Schedule:
         self._schedule_round = 0
         self._call_count = 0
         self._irregular_step_count = 0
+        self._missing_call_count = 0
         self._round_state: Any = None
         self._options: list[dict[str, float]] = []
         self._scheduler_class: Any = type(scheduler)
@@ -78,6 +79,8 @@ class Schedule:
         self._check_position()
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+            if position < self._position and self._unit:
+                self._rewind_scheduler(self._scheduler, position)
             self._advance_scheduler(position)
         self._save_round_state(self._scheduler)
         self._record_rates()
@@ -106,6 +109,8 @@ class Schedule:
             assert self._scheduler is not None
             check_fit(self._scheduler, self._unit, self._rounds, self._local_steps)
             self._check_position()
+            if self._position > self._schedule_round * self._get_round_length():
+                self.begin_round(self._schedule_round)
             return self._unit == "step"
         if call_count == batch_step_count:
             self._irregular_step_count = 0
@@ -115,7 +120,8 @@ class Schedule:
             is_inconsistent = call_count > 0
         else:
             # A gradient scaler that skips steps causes extra calls, but not for many steps in a row.
-            is_inconsistent = self._irregular_step_count >= _MAX_IRREGULAR_STEP_COUNT
+            self._missing_call_count += max(batch_step_count - call_count, 0)
+            is_inconsistent = max(self._irregular_step_count, self._missing_call_count) >= _MAX_IRREGULAR_STEP_COUNT
         if is_inconsistent:
             raise ConfigError(f"the loop calls scheduler.step(), but not once per optimizer step; {_UNIT_ADVICE}")
         return False
@@ -125,6 +131,27 @@ class Schedule:
         if self._scheduler and self._unit == "step":
             self._advance_scheduler(self._schedule_round * self._local_steps + step_count)
         self._record_rates()
+
+    def _rewind_scheduler(self, scheduler: LRScheduler, position: int) -> None:
+        """Replays a checkpointed scheduler from 0 to `position`, and checks that it reaches the checkpoint's rates."""
+        saved_position = self._position
+        saved_rates = [get_learning_rate(group) for group in self._optimizer.param_groups]
+        for part in _list_parts(scheduler):
+            part.last_epoch, part._step_count = 0, 1
+            if isinstance(part, CosineAnnealingWarmRestarts):
+                part.T_cur, part.T_i = 0, part.T_0
+        self._position = 0
+        _restore_rates(scheduler)
+        self._advance_scheduler(position)
+        self._save_round_state(scheduler)
+        self._advance_scheduler(saved_position)
+        for group, expected in zip(self._optimizer.param_groups, saved_rates, strict=True):
+            if not math.isclose(get_learning_rate(group), expected, rel_tol=1e-5, abs_tol=1e-12):
+                raise ConfigError(
+                    f"the scheduler's checkpoint is at {self._unit} {saved_position:,} and cannot be rewound to "
+                    f"{position:,}, where the round starts; pass a new scheduler, which the worker positions"
+                )
+        self._restore_round_state(scheduler)
 
     def _save_round_state(self, scheduler: LRScheduler) -> None:
         """Saves the state at the start of a round, because a scheduler cannot step back when that round is repeated."""

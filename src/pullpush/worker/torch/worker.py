@@ -1,10 +1,9 @@
 """The worker API for a PyTorch training loop."""
 
-import copy
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from os import PathLike
-from typing import Any, Self
+from typing import Self
 
 import torch
 from torch import nn
@@ -19,6 +18,7 @@ from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.drift_correction import DriftCorrection
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
+from pullpush.worker.torch.optimizer_state import OptimizerStates, copy_states, list_state_tensors, restore_states
 from pullpush.worker.torch.schedule import Schedule
 from pullpush.worker.torch.schedule_checks import (
     Scheduler,
@@ -39,8 +39,6 @@ from pullpush.worker.torch.tensors import (
 )
 from pullpush.worker.torch.weight_copies import check_optimizer
 from pullpush.worker.torch.write_back import WriteBackDetector
-
-_OptimizerState = dict[torch.Tensor, Any]
 
 
 class Worker:
@@ -97,8 +95,8 @@ class Worker:
         self._model = model
         self._optimizer = optimizer
         self._on_round_end = on_round_end
-        self._initial_state = _copy_state(optimizer.state)
-        self._round_start_state: _OptimizerState | None = None
+        self._initial_state = copy_states(optimizer)
+        self._round_start_state: OptimizerStates | None = None
         self._bypass_detector: BypassDetector | None = None
         self._initial_samples: dict[str, torch.Tensor] | None = sample_parameters(model)
         run = self.config.run
@@ -189,6 +187,7 @@ class Worker:
             self._write_back_detector.record_batch()
             has_unit_changed = self._schedule.infer_unit(batch_step_count)
             has_wrong_rate = has_unit_changed and self.round.schedule_round > 0
+            was_calibrating = self._batch_norm is not None and self._batch_norm.is_calibrating
             if not has_wrong_rate and self._needs_calibration_step():
                 self._undo_steps()
                 return True
@@ -197,6 +196,9 @@ class Worker:
                 self._undo_steps()
                 self._prepare_round(self.round)
                 return True
+            if was_calibrating and self._batch_norm and self._batch_norm.list_called_layers():
+                self._undo_steps()  # It used the committed statistics alone, on which a deep network can diverge.
+                return True
             self._round_start_state = None
         elif self._batch_norm and self._batch_norm.discard_overflowed_buffers():
             self._undo_steps()
@@ -204,6 +206,9 @@ class Worker:
             return True
         elif not self._stall_detector.count_batch():
             return True
+        elif not _are_finite(self._model.parameters()):
+            # The loop skips every step from here on. The servers refuse this update, which resets the worker.
+            self.step_count = self.round.local_steps
         if self.array_worker.is_round_over(self.step_count):
             self._finish_round(self.round)
             self._begin_round()
@@ -230,7 +235,7 @@ class Worker:
             self._load_start()
             self._prepare_round(self.round)
             if is_first_round or (self._batch_norm and self._batch_norm.is_calibrating):
-                self._round_start_state = _copy_state(self._optimizer.state)
+                self._round_start_state = copy_states(self._optimizer)
         else:
             load_start(self._model, self.array_worker)
             if self._batch_norm:
@@ -251,7 +256,7 @@ class Worker:
             self._bypass_detector = BypassDetector(self._model)
 
     def _undo_steps(self) -> None:
-        self._reset_optimizer(self._round_start_state)
+        restore_states(self._optimizer, self._round_start_state or self._initial_state)
         self._load_start()
 
     def _finish_round(self, current: Round) -> None:
@@ -266,21 +271,13 @@ class Worker:
         outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
         # No server checks the update of a worker that is late.
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
-            self._reset_optimizer()
+            restore_states(self._optimizer, self._initial_state)
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
 
     def _has_diverged(self) -> bool:
-        states = [state for state in self._optimizer.state.values() if isinstance(state, dict)]
-        values = [*get_tensors(self._model).values(), *(value for state in states for value in state.values())]
-        tensors = [value for value in values if isinstance(value, torch.Tensor) and not value.is_sparse]
-        return not all(tensor.isfinite().all() for tensor in tensors)
-
-    def _reset_optimizer(self, state: _OptimizerState | None = None) -> None:
-        self._optimizer.zero_grad()
-        self._optimizer.state.clear()
-        self._optimizer.state.update(_copy_state(self._initial_state if state is None else state))
+        return not _are_finite([*get_tensors(self._model).values(), *list_state_tensors(self._optimizer)])
 
 
-def _copy_state(state: _OptimizerState) -> _OptimizerState:
-    return {parameter: copy.deepcopy(values) for parameter, values in state.items()}
+def _are_finite(tensors: Iterable[torch.Tensor]) -> bool:
+    return all(tensor.isfinite().all() for tensor in tensors)

@@ -1,0 +1,15 @@
+# WRONG-36: a wrapped loader never reshuffles
+
+Found by the tester of the worker.
+
+## Symptom and cause
+
+Every epoch had the same batches, because only the outermost object got `set_epoch`.
+
+## Fix
+
+The iterables in a wrapper's attributes are followed.
+
+## Test
+
+`Prefetcher` in tests/pytorch/test_batches.py.
