@@ -11,9 +11,9 @@ from benchmarks.battery import SCENARIOS
 from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import run_once
+from harness.sketch_fleet import Fleet
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.worker.torch.second_moment import average_second_moments
-from tests.algorithm.sketch_fleet import Fleet
 
 SMALL_RUN = {"worker_count": 20, "round_count": 100, "local_steps": 100}
 LARGEST_SHARDS = {"task": "long-tail", "has_largest_shards": True}

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
+from harness.sketch_fleet import Fleet
 from pullpush.algorithm.outer.interface import OuterCoefficients
-from tests.algorithm.sketch_fleet import Fleet
 
 
 def train_quadratic(rule, contractions):

@@ -3,10 +3,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from harness.sketch_fleet import Fleet
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
 from pullpush.algorithm.rules.spectral import TRUST_RECOVERY
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
-from tests.algorithm.sketch_fleet import Fleet
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from statistics import median_high
 
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.inspection.oscillation import describe_oscillation
 from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_workers
 
 _MAX_MISSING_FRACTION = 0.5
@@ -37,7 +38,7 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
     manifest = statistics.records[0].manifest
     settings = manifest.settings if manifest else {}
     round_count = len(statistics.rounds)
-    shortfalls = []
+    shortfalls = [Shortfall(message, is_severe=True) for message in describe_oscillation(statistics)]
     if skipped_count := statistics.skipped_round_count:
         planned_count = settings.get("run.rounds", round_count + skipped_count)
         message = f"{skipped_count} of {planned_count} rounds were skipped for finish_by"
