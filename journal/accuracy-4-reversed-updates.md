@@ -12,9 +12,11 @@ It holds its verdicts once the signal fades with the learning rate. Single simul
 | `cnn` | 75.6 | 79.0 | 79.2 |
 
 The first version had two faults. Attackers regained trust as the signal faded, so recovery now needs a positive sum.
-An honest shard with 23% of the data was filtered, since the model follows it and the others oppose it (86.8 against 88.3). Workers above three times the mean weight are now exempt, so ACCURACY-8 covers such attackers.
+An honest shard with 23% of the data was filtered, since the model follows it and the others oppose it (86.8 against 88.3). With 35% it cost 15 points.
+Exempting workers above three times the mean weight let an attacker with 21% of the data leave 27.9% (seed 26; 13.0% on f832a16). An honest dominant shard starts with an agreement of about +0.9 times the median
+and falls to -0.7, while an attacker stays near -1. So the exemption begins with round 3. An attacker with such a shard that starts later is not stopped (ACCURACY-8).
 
 On `cnn`, about one honest worker still loses a part of its weight late in a run, at no measurable cost. Attackers that read the honest mean and reverse only their deviation are not detected (ACCURACY-7).
 
-The tests are `test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size`, `test_dominant_shard_that_the_others_oppose_keeps_its_weight` and
+The tests are `test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size`, `test_dominant_shard_is_filtered_only_if_it_is_opposed_from_the_start` and
 `test_reversed_updates_cost_at_most_two_points`. On real processes, the tester's case gave 81.3 against 81.9, in one run.

@@ -17,6 +17,7 @@ restored 76.3. A shift along the model's displacement raised its own limit, unti
 In a fleet that is IID except for one outlier, attackers that read its updates can still add a shift of about the size of a worker's noise. That was not measured in training.
 
 The limit of the fix is exactly f + 1 holders in a long run: with 600 rounds and plain cross-entropy, the worst class ended at 34%.
+On seed 26 it was 16 points behind `mean` after 150 rounds.
 
 The tests are `test_lasting_bias_of_more_than_f_workers_keeps_its_weight`, `test_attackers_that_change_the_bias_of_one_honest_holder_are_not_a_minority` and
 `test_classes_of_2f_workers_are_learned_as_under_the_mean`. On real processes, the tester's case now gives 74.0 against 73.2.

@@ -138,3 +138,11 @@ def test_step_of_an_embedding_row_is_bounded():
         optimizer.step()
         average_second_moments(optimizer, {embedding.weight}, step_index)
     assert (embedding.weight - previous).abs().max() < 3.2  # Adam's bound, (1 - beta1) / sqrt(1 - beta2)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="ACCURACY-5: exactly f + 1 holders can lose part of their weight")
+def test_classes_of_f_plus_one_workers_are_learned_as_under_the_mean():
+    """Not strict, because the outcome at this limit of the rule varies with the rounding of the CPU."""
+    scenario = SCENARIOS["classes of f + 1 workers"] | {"seed": 26}
+    expected = run_simulation(rule="mean", **scenario)["worst_class_accuracy"]
+    assert run_simulation(**scenario)["worst_class_accuracy"] > expected - 5

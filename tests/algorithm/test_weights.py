@@ -354,10 +354,12 @@ def test_state_of_an_earlier_release_is_continued():
     assert FilterState(fleet.state, 20).aggregate_count == 78
 
 
-def test_dominant_shard_that_the_others_oppose_keeps_its_weight():
+@pytest.mark.parametrize(("first_opposed_round", "is_trusted"), [(0, False), (3, True)])
+def test_dominant_shard_is_filtered_only_if_it_is_opposed_from_the_start(first_opposed_round, is_trusted):
     fleet = Fleet()
-    for _ in range(40):
+    for round_number in range(40):
         sketches = fleet.draw_sketches() + 0.15 * fleet.draw_sketches(1)
-        sketches[:2] *= -1
+        sketches[:2] *= 1 if round_number < first_opposed_round else -1
         trust = fleet.compute_weights(sketches, shard_weights=np.r_[30, np.ones(99)]).weight_fractions
-    assert trust[0] > 0.5 and trust[1] < 0.05
+    assert trust[1] < 0.05
+    assert trust[0] > 0.5 if is_trusted else trust[0] < 0.05

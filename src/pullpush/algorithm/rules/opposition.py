@@ -19,14 +19,16 @@ MIN_SIGNAL_RATIO = 0.6
 vanishes, honest updates stop agreeing."""
 MAX_WEIGHT_RATIO = 3.0
 """A worker above this multiple of the mean weight is exempt. The model follows its data, so the others oppose it."""
+_UNFITTED_ROUND_COUNT = 2  # The model follows no shard yet, so no worker is exempt.
 _SUPPORT_FACTOR = 2.0
 _MIN_TRUST = 1e-3
 
 
-def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int) -> Doubles:
+def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int, round_count: int) -> Doubles:
     """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `rows`.
 
     `rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
+    `round_count` is the number of earlier rounds.
     """
     workers, sketches = inputs.workers, inputs.sketches
     directions = sketches / (np.linalg.norm(sketches, axis=1, keepdims=True) + 1e-100)
@@ -41,9 +43,10 @@ def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int) -> Doub
         # One of the group_size + 1 lowest is honest, so a minority that is larger than a group keeps its trust.
         support = _SUPPORT_FACTOR * min(ascending[group_size], 0)
         min_losses = np.interp((sums - support) / median, TRUST_RANGE, [1, 0])
+        if round_count >= _UNFITTED_ROUND_COUNT:
+            min_losses[inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()] = 0
         max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
         rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
     trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)
-    trust[inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()] = 1
     trust[np.argsort(trust, kind="stable")[group_size:]] = 1
     return trust

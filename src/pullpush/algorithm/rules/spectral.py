@@ -50,7 +50,7 @@ class SpectralRule(AggregationRule):
         tensor_trust = np.ones_like(tensor_factors)
         if group_size := min(byzantine_count, minority_count):
             trust, coverage = _compute_trust(inputs, clip_factors, filter_state, group_size)
-            ceiling = filter_opposition(filter_state.opposition_rows, inputs, group_size)
+            ceiling = filter_opposition(filter_state.opposition_rows, inputs, group_size, filter_state.aggregate_count)
             trust = np.minimum(trust, ceiling)
             sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
             sums = filter_state.tensor_sums
