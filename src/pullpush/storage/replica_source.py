@@ -29,6 +29,7 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
 STATUS_TIMEOUT_SECONDS = 2.0
 READ_IDLE_SECONDS = 10.0
 _MAX_READS_PER_REPLICA = 8  # Each needs a connection, whose buffers stay allocated.
+_MAX_CALLS_PER_REPLICA = 3  # Each further call to a slow replica would cost it another TLS handshake.
 _FAILURE_BACKOFF_SECONDS = 30
 
 _Result = TypeVar("_Result")
@@ -43,6 +44,7 @@ class ReplicaSource(Source):
         self._excluded = excluded
         self._failed_at: dict[str, float] = {}
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
+        self._call_semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_CALLS_PER_REPLICA))
         self.head: Record | None = None
         """The newest record known to be committed."""
         self.is_given_up: Callable[[Record], bool] = lambda record: False
@@ -156,10 +158,13 @@ class ReplicaSource(Source):
         is_enough: Callable[[dict[str, Reply]], bool] = lambda replies: False,
     ) -> dict[str, Reply]:
         replies: dict[str, Reply] = {}
+        has_returned = False
 
         async def call_replica(name: str) -> None:
             try:
-                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS), self._call_semaphores[name]:
+                    if has_returned:
+                        return
                     replies[name] = await self._transport.call(name, route, message)
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self.record_failure(name)
@@ -176,4 +181,5 @@ class ReplicaSource(Source):
             done, _ = await asyncio.wait(pending, return_when="FIRST_COMPLETED")
             for task in done:
                 task.result()
+        has_returned = True
         return dict(replies)
