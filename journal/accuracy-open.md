@@ -1,12 +1,12 @@
 # The open accuracy bugs
 
-`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each. No fix has been tried for them since the testers listed them.
+`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each. Only ACCURACY-8 has had an attempt since the testers listed them.
 The worst losses are simulated on f832a16, unless a row says otherwise.
 
 | Id | Trigger | Worst measured loss, in points | In the test |
 |---|---|---|---|
-| ACCURACY-7 | Colluding shifts within the limits | 7.1 on `cnn`; 17, and one collapse to 29%, on the unreleased commit 4564a81 | 4.4 |
-| ACCURACY-8 | Attackers hold the largest shards | 21; 12 with the current rule and 60 workers, by copying an honest outlier | 9.3 more than their absence |
+| ACCURACY-7 | Colluding shifts within the limits | 7.5 on `long-tail` with the current rule; 17, and one collapse to 29%, on the unreleased commit 4564a81 | 4.4 |
+| ACCURACY-8 | Attackers hold the largest shards | 75 with the current rule, if one has a fifth of the data and they start late ([attempts](accuracy-4-reversed-updates.md)) | 9.3 more than their absence |
 | ACCURACY-9 | Alternating updates, or an attack in the last round | 15 to 30 in the middle of a run, and 6.4 at its end | They keep all of their weight |
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% | 18 |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6, in the test | 5.6 |
