@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Record
+from pullpush.storage.data_origin import has_foreign_data
 from pullpush.storage.store import Store
 
 LAUNCH_FILE_NAME = "launch.json"
@@ -18,6 +19,8 @@ def list_local_stores(reader: RunReader) -> list[Store]:
     """Returns the archive or the replicas' directories, or nothing if the rounds are stored on other hosts."""
     directories = [reader.path]
     if config := reader.config:
+        if has_foreign_data(config):
+            return []
         directories = [config.get_data_directory(replica.name) for replica in config.get_servers("replica")]
         present_count = sum(directory.is_dir() for directory in directories)
         required_count = 1 if config.is_single_host else config.replica_majority

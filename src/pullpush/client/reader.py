@@ -14,6 +14,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.storage.archive import check_archive_index
+from pullpush.storage.data_origin import has_foreign_data, is_data_copy
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.failure_file import remove_outdated_failure_file
 from pullpush.storage.head import MinorityHeadError, read_live_head, read_newest_majority_record, read_stored_head
@@ -146,10 +147,10 @@ class RunReader:
         return self.run_read(find_round, refresh=False)
 
     def get_committed_records(self) -> list[Record]:
-        """Returns the records up to `find_last_committed_round`, and logs it if a minority holds later ones."""
+        """Returns the records up to `find_last_committed_round`, and logs it if there may be later ones."""
         last_round, head_error = self.find_last_committed_round()
         if head_error:
-            _logger.warning("Rounds after %d are left out: only a minority of the replicas holds them", last_round)
+            _logger.warning("Rounds after %d are left out: %s", last_round, head_error)
         return self.run_read(lambda source: self.read_records(source, 0, last_round))
 
     async def read_head(self, awaited_round: int | None) -> Record:
@@ -161,15 +162,33 @@ class RunReader:
             if not self._head or head.round >= self._head.round:
                 self.replicas.head = head
         else:
-            if not self.config:
-                await asyncio.to_thread(check_archive_index, self.stores[0])
-            head, source = await asyncio.to_thread(read_stored_head, self.stores, is_archive=not self.config)
+            head, source = await asyncio.to_thread(self._read_local_head)
         await self._chain.accept_head(source, head)
         if config := self.config:
             remove_outdated_failure_file(config.path.parent, head.round)
         self._head = head
         self._source = source
         return head
+
+    def _read_local_head(self) -> tuple[Record, DirectorySource]:
+        """Returns the head of the archive, or of the directories if no other directory can have a later one."""
+        if not (config := self.config):
+            check_archive_index(self.stores[0])
+            return read_stored_head(self.stores, is_archive=True)
+        directory = config.resolve_path(config.run.data_directory)
+        if self.stores and has_foreign_data(config):
+            # Beside a copy, this run's servers may still start. They refuse a directory that is their own.
+            raise (UnavailableError if is_data_copy(config) else ConfigError)(
+                f"no replica answers, and {directory} holds a run with another run.id; give each run its own "
+                "run.data_directory"
+            )
+        head, source = read_stored_head(self.stores, is_archive=False)
+        if not head.commit.is_final and is_data_copy(config):
+            raise MinorityHeadError(
+                f"no replica answers, and {directory} is a copy of the servers' data that ends at round {head.round}, "
+                "so the run may have later rounds; start the servers, or name a round"
+            )
+        return head, source
 
     def resolve_round(self, round_number: int | None) -> int:
         """Returns `round_number`, or the head's for None. Raises ConfigError if it is not committed."""

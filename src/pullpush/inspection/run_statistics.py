@@ -82,12 +82,12 @@ class RunStatistics:
 
     @cached_property
     def worker_counts(self) -> list[int]:
-        """The workers in the leader's cluster file, for each round. Without timings, as in the round before."""
+        """The workers of each round. For a record without a membership, as in its timings or the round before."""
         reported_counts = {timing.round: timing.worker_count for timing in self.timings}
         count = self.timings[0].worker_count if self.timings else len(self.worker_sites)
         counts = []
         for record in self.rounds:
-            count = reported_counts.get(record.round, count)
+            count = record.membership.worker_count if record.membership else reported_counts.get(record.round, count)
             counts.append(count)
         return counts
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
@@ -35,6 +36,14 @@ def write_initial_model(
             f"{warm_start} was not written by pullpush, so it does not say which tensors are parameters; "
             "also give the training command after `--`"
         )
+    specs = tuple(  # An export of release 0.1.0 has the prefixes of compiled modules.
+        replace(
+            spec,
+            name=remove_compile_prefixes(spec.name),
+            tied_to=spec.tied_to and remove_compile_prefixes(spec.tied_to),
+        )
+        for spec in specs
+    )
     save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
 
 

@@ -31,6 +31,7 @@ from pullpush.launcher.topology import (
     get_worker_name,
 )
 from pullpush.logs import log_event
+from pullpush.storage.data_origin import record_origin
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 
@@ -81,6 +82,7 @@ def run_servers(config: Config, host: str | None) -> None:
         for server in servers:
             _check_ports(server)
         _claim_data_directory(config)
+        record_origin(config, host)
         _supervise(processes, are_servers=True)
 
 

@@ -19,8 +19,10 @@ from pullpush.server.commit_log.factory import open_commit_log
 from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.follower import SYNC_SECONDS, Follower
 from pullpush.server.replica.reads import ReplicaReads
+from pullpush.server.replica.timings import copy_missing_timings
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
@@ -60,7 +62,9 @@ class Replica(Service):
             except UnavailableError:  # The status has the cause, such as a full disk.
                 await asyncio.sleep(SYNC_SECONDS)
         with pin_path(self._store.rounds_directory):
-            await race(self._follower.run(), self._scrub_disk(), self._watch_directory())
+            peers = ReplicaSource(self.transport, excluded=self.name)
+            copy_timings = copy_missing_timings(self._store, peers, lambda: self._chain.head_round)
+            await race(self._follower.run(), self._scrub_disk(), self._watch_directory(), copy_timings)
 
     async def _watch_directory(self) -> None:
         """Raises OSError once the rounds that the status reports are gone. A restart then reads the disk as it is."""

@@ -1,0 +1,32 @@
+"""Copies the timings that a replica missed. The leader offers those of a round only once."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import NoReturn
+
+from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.store import Store
+
+_POLL_SECONDS = 1.0
+_MAX_POLL_SECONDS = 30.0
+
+
+async def copy_missing_timings(store: Store, peers: ReplicaSource, get_head_round: Callable[[], int]) -> NoReturn:
+    """Asks the peers once for each stored round without timings: at once after a start, and less often later."""
+    checked_round = 0
+    poll_seconds = _POLL_SECONDS
+    while True:
+        last_round = get_head_round()
+        await asyncio.sleep(poll_seconds)  # The leader sends timings after the commit.
+        if last_round <= checked_round:
+            continue
+        poll_seconds = min(1.2 * poll_seconds, _MAX_POLL_SECONDS)
+        with contextlib.suppress(OSError):
+            stored_rounds = {timings.round for timings in await asyncio.to_thread(store.read_timings)}
+            if missing_rounds := set(range(checked_round + 1, last_round + 1)) - stored_rounds:
+                if not (copies := {timings.round: timings for timings in await peers.read_timings()}):
+                    continue
+                for round_number in sorted(missing_rounds & copies.keys()):
+                    store.append_timings(copies[round_number])
+            checked_round = last_round

@@ -1,0 +1,65 @@
+"""While no replica answers, only the directory that the servers use can state the head."""
+
+import shutil
+
+import pytest
+
+import pullpush
+from pullpush.config import Config
+from pullpush.errors import ConfigError, UnavailableError
+from pullpush.launcher.deploy import host
+from tests.inspection.test_local_directories import create_stopped_run
+
+
+@pytest.fixture
+def run(archive, tmp_path, monkeypatch):
+    """A run that `pullpush server` served up to round 5."""
+    monkeypatch.setattr(host, "_supervise", lambda *_, **__: None)
+    directory = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    (directory / "credentials" / "run.id").write_text("first")
+    serve_directory(directory)
+    return directory
+
+
+def serve_directory(directory):
+    config = Config.load(directory / "cluster.toml")
+    host.run_servers(config, config.get_servers("replica")[0].host)
+
+
+def read_head_round(directory):
+    with pullpush.Client(directory / "cluster.toml", timeout_seconds=0) as client:
+        return client.get_head().round
+
+
+def test_copy_serves_its_rounds_but_no_head_until_servers_use_it(run, tmp_path):
+    copy = shutil.copytree(run, tmp_path / "copy")
+    with pullpush.Client(copy / "cluster.toml", timeout_seconds=0) as client:
+        for read in (client.get_head, client.get_model, lambda: client.get_model(6)):
+            with pytest.raises(UnavailableError, match="is a copy"):
+                read()
+        assert client.export(tmp_path / "model.safetensors", 5).round == 5
+        assert len(list(client.verify())) == 6
+    serve_directory(copy)
+    assert read_head_round(copy) == read_head_round(run.rename(tmp_path / "renamed")) == 5
+
+
+def test_directory_of_a_replaced_host_has_no_head(run):
+    path = run / "cluster.toml"
+    path.write_text(path.read_text().replace(Config.load(path).get_servers("replica")[0].host, "127.0.0.77"))
+    with pytest.raises(UnavailableError, match="is a copy"):
+        read_head_round(run)
+
+
+def test_directory_of_an_earlier_release_has_a_head_only_on_its_machine(run):
+    for path in run.glob("data/*.origin"):
+        path.unlink()
+    assert read_head_round(run) == 5
+    next(run.glob("data/server-*.lock")).write_text("1 another-machine")
+    with pytest.raises(UnavailableError, match="is a copy"):
+        read_head_round(run)
+
+
+def test_directory_of_another_run_is_refused(run):
+    (run / "credentials" / "run.id").write_text("second")
+    with pytest.raises(ConfigError, match=r"another run\.id"):
+        read_head_round(run)
