@@ -98,7 +98,7 @@ def test_array_that_is_assigned_to_tensors_is_contributed(tmp_path):
         while worker.begin_round():
             worker.tensors["weight"] = worker.tensors["weight"] / 2
             worker.finish_round(1, 0.1)
-    assert worker.tensors["weight"].item() == pytest.approx(model.weight.item() / 4)
+        assert read_state_dict(cluster)["weight"].item() == pytest.approx(model.weight.item() / 4)
 
 
 def test_prefetched_batch_cannot_change_the_final_model(tmp_path):
