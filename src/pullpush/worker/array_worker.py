@@ -127,6 +127,8 @@ class ArrayWorker:
         self._timer.start_round(self._connection.opened_at if is_consecutive else None)
         self._pauses.start_round(self._timer.started_at)
         self._local_steps = head.next_local_steps or self.config.run.local_steps
+        if self._uploader.refusal == "wrong-steps":
+            self._local_steps = max(self._local_steps, self._min_local_steps)
         outer_momentum = self._slicing.outer_optimizer.compute_coefficients(
             self.algorithm, head.schedule_round + 1, self.config.run.rounds
         ).momentum
@@ -139,13 +141,14 @@ class ArrayWorker:
         if step_count >= self._local_steps or self._is_superseded():
             return True
         due_at = self._pauses.extend_deadline(self._connection.due_at)
-        return self._timer.is_upload_due(due_at) and step_count >= self.config.min_local_steps
+        return self._timer.is_upload_due(due_at) and step_count >= self._min_local_steps
 
     def finish_round(self, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
         `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name. If local
-        training diverged, it returns at once, and the next round starts from the committed model.
+        training diverged or `min_local_steps` was raised above `step_count`, it returns at once, and the next round
+        starts from the committed model.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
@@ -168,6 +171,11 @@ class ArrayWorker:
         if refusal == "non-finite":
             self._consensus.reset()
             self._send_report(WorkerReport("diverged", current.number))
+            return Outcome(False, refusal)
+        if header and self._is_step_minimum_outdated(header):
+            self._consensus.reset()
+            config = self._thread.run(self._connection.join_run()).membership.apply_to(self.config)
+            self._min_local_steps: int = max(config.min_local_steps, step_count + 1)
             return Outcome(False, refusal)
 
         # Apply: download the committed aggregate, make the outer step and verify the model hash.
@@ -193,6 +201,7 @@ class ArrayWorker:
     def _join_run(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
         reply = self._thread.run(self._connection.join_run())
         reply.manifest.check_config(self.config)
+        self._min_local_steps = reply.membership.apply_to(self.config).min_local_steps
         self.algorithm = reply.manifest.get_algorithm(self.config)
         """The run's `[algorithm]` table, with the value of each "auto"."""
         self._slicing = slicing = Slicing(reply.manifest)
@@ -229,6 +238,11 @@ class ArrayWorker:
 
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))
+
+    def _is_step_minimum_outdated(self, header: ContributionHeader) -> bool:
+        """Returns whether the servers refused a step count that `is_round_over` allows."""
+        is_allowed = min(self._min_local_steps, self._local_steps) <= header.steps < self.config.run.local_steps
+        return is_allowed and self._uploader.refusal == "wrong-steps"
 
     def _is_superseded(self) -> bool:
         announcement = self._connection.announcement
@@ -271,7 +285,10 @@ class ArrayWorker:
             self.milestones["encoded"] = time.monotonic()
             self._thread.submit(self._committed.downloader.enable_prefetch(header.round))
             self._thread.run(
-                self._connection.wait_for_head(header.round, should_stop=lambda: uploader.refusal == "non-finite")
+                self._connection.wait_for_head(
+                    header.round,
+                    should_stop=lambda: uploader.refusal == "non-finite" or self._is_step_minimum_outdated(header),
+                )
             )
         finally:
             for upload in uploads:

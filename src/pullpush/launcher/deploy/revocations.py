@@ -6,21 +6,25 @@ import msgspec
 
 from pullpush.client import Client
 from pullpush.config import Config
-from pullpush.errors import PullPushError
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.inspection.summary import SUMMARY_FILE_NAME
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import read_revocations
 
 
 class _Summary(msgspec.Struct):
-    revoked: tuple[int, ...] = ()
+    revoked: tuple[int, ...] | None = None
+    """Release 0.1.0 wrote neither this key nor revocation files."""
 
 
 def find_revoked_workers(config: Config) -> set[int]:
     """Combines every source, because the servers are usually stopped and `revoke` may have run on another machine."""
     revoked = set(config.revoked_workers) | read_revocations(config)
+    is_known = True
     with contextlib.suppress(FileNotFoundError, ValueError):
-        revoked.update(msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).revoked)
+        summary = msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
+        revoked.update(summary.revoked or ())
+        is_known = summary.revoked is not None or config.run.revoked_workers is not None
     if Store(config.path.parent).rounds_directory.is_dir():
         with Client(config.path.parent) as client:
             # An incomplete archive raises IntegrityError, since its missing rounds may hold revocations.
@@ -28,5 +32,11 @@ def find_revoked_workers(config: Config) -> set[int]:
     with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
         revoked.update(client.get_revoked_workers())
         revoked.update(client.get_head().revoked)
+        is_known = True
         revoked.update(client.get_status().revoked)
+    if not is_known:
+        raise ConfigError(
+            f"{config.path}: release 0.1.0 stored this run's revoked workers only on its servers, which do not answer; "
+            "start them, use its archive's cluster file, or set run.revoked_workers in this file ([] for none)"
+        )
     return revoked

@@ -190,9 +190,12 @@ class EtcdLog(CommitLog):
 
     async def read_revoked(self) -> set[int]:
         bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
-        return {int(b64decode(entry["value"])) for entry in (await self._post("kv/range", bounds)).get("kvs", [])}
+        entries = (await self._post("kv/range", bounds)).get("kvs", [])
+        return {int(worker) for entry in entries for worker in b64decode(entry["value"]).split(b",")}
 
-    async def add_revoked(self, worker: int) -> None:
-        await self._post(
-            "kv/put", {"key": encode_base64(f"{REVOKED_PREFIX}{worker}"), "value": encode_base64(str(worker))}
-        )
+    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
+        indices = ",".join(map(str, sorted(workers)))  # One key, since a transaction has at most 128 operations.
+        put = {"request_put": {"key": encode_base64(REVOKED_PREFIX + indices), "value": encode_base64(indices)}}
+        reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
+        if not reply.get("succeeded"):
+            raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")

@@ -92,5 +92,5 @@ class CommitLog(ABC):
         """Returns the revoked workers."""
 
     @abstractmethod
-    async def add_revoked(self, worker: int) -> None:
-        """Revokes a worker."""
+    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
+        """Revokes all of `workers`, a nonempty set, in one write. Raises UnavailableError unless `epoch` leads."""

@@ -99,5 +99,10 @@ class SqliteLog(CommitLog):
         rows, _ = await self._execute_statement("SELECT worker FROM revoked")
         return {worker for (worker,) in rows}
 
-    async def add_revoked(self, worker: int) -> None:
-        await self._execute_statement("INSERT OR IGNORE INTO revoked VALUES (?)", worker)
+    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
+        rows = ", ".join(["(?)"] * len(workers))
+        _, is_stored = await self._execute_statement(
+            f"INSERT OR REPLACE INTO revoked SELECT column1 FROM (VALUES {rows}), log WHERE epoch = ?", *workers, epoch
+        )
+        if not is_stored:
+            raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")

@@ -42,6 +42,8 @@ class Leader:
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._is_finished = False
+        self.requested_revocations: set[int] = set()
+        """Includes those whose write is in flight or has failed, since the log may hold them."""
 
     async def run(self) -> None:
         """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
@@ -122,14 +124,19 @@ class Leader:
     async def revoke_workers(self, workers: Set[int]) -> None:
         """Returns once the log and a majority of the replicas hold the revocations. A sealed attempt is unchanged."""
         term = self.term
-        for worker in workers:
-            await term.log.add_revoked(worker)
-            term.run.revoked |= {worker}
-            self.collector.state.remove_worker(worker)
-            self.collector.send_announcement()
+        self.requested_revocations.update(workers)
+        if new_workers := workers - term.run.revoked:
+            await asyncio.shield(start_task(self._store_revocations(new_workers)))  # The caller may disconnect.
         replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
         replica_sets = term.get_replica_sets(term.membership)
         await replicas.call_majority(replica_sets, routes.ADD_REVOKED, lambda _: term.run.revoked)
+
+    async def _store_revocations(self, workers: Set[int]) -> None:
+        await self.term.log.add_revoked(self.term.epoch, workers)
+        self.term.run.revoked |= frozenset(workers)
+        for worker in workers:
+            self.collector.state.remove_worker(worker)
+        self.collector.send_announcement()
 
     def _create_record(self, attempt: Attempt, reply: PrepareReply, membership: Membership) -> Record:
         run = self.term.run

@@ -250,7 +250,8 @@ class Coordinator(Service):
             raise RefusedError(
                 "unknown-worker", f"there is no worker {max(unknown)}; the indices are 0 to {config.worker_count - 1}"
             )
-        if (remaining_count := config.worker_count - len(leader.term.run.revoked | workers)) < config.quorum:
+        revoked = leader.term.run.revoked | leader.requested_revocations | workers
+        if (remaining_count := config.worker_count - len(revoked)) < config.quorum:
             raise RefusedError(
                 "quorum",
                 f"{remaining_count} workers would remain, fewer than the quorum of {config.quorum}, and revoking "

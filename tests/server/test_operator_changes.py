@@ -1,0 +1,81 @@
+"""Revocations and settings that an operator changes during a run."""
+
+import asyncio
+import contextlib
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import pullpush
+from harness.clusters import start_array_cluster
+from pullpush.config import RunSettings
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.server.commit_log.sqlite import SqliteLog
+from tests.cli.commands import wait_until
+from tests.inspection.test_local_directories import cluster as cluster
+from tests.server.test_commit_log import etcd_cluster as etcd_cluster
+from tests.server.test_commit_log import open_etcd_log
+
+TENSORS = {"weight": np.zeros(4, np.float32)}
+
+
+def test_concurrent_revocations_leave_the_quorum(tmp_path):
+    run = RunSettings(rounds=5, local_steps=1, quorum=7)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=8) as servers, contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(pullpush.Client(servers.config.path)) for _ in range(8)]
+        for client in clients:
+            client.get_head()
+            client.get_status()
+        with ThreadPoolExecutor(8) as executor:
+            futures = [executor.submit(client.revoke, index) for index, client in enumerate(clients)]
+        assert sum(isinstance(future.exception(), ConfigError) for future in futures) == 7
+        assert len(clients[0].get_status().revoked) == 1
+
+
+async def check_revocation(log):
+    old_epoch = await log.acquire_leadership("first", set())
+    await log.add_revoked(old_epoch, set(range(4000)))
+    epoch = await log.acquire_leadership("second", {"first"})
+    with pytest.raises(UnavailableError):
+        await log.add_revoked(old_epoch, {4001, 4002})
+    for _ in range(2):
+        await log.add_revoked(epoch, {4000})
+    assert await log.read_revoked() == set(range(4001))
+
+
+def test_sqlite_revokes_a_set_in_one_fenced_write(tmp_path):
+    asyncio.run(check_revocation(SqliteLog(tmp_path / "log")))
+
+
+def test_etcd_revokes_a_set_in_one_fenced_write(etcd_cluster):
+    async def check_log():
+        async with open_etcd_log(etcd_cluster.config) as log:
+            await check_revocation(log)
+
+    asyncio.run(check_log())
+
+
+def test_worker_repeats_its_round_after_min_local_steps_is_raised(tmp_path):
+    run = RunSettings(rounds=1_000_000, local_steps=10, min_local_steps=1)
+    with start_array_cluster(tmp_path, TENSORS, run) as servers:
+        path = servers.config.path
+        with pullpush.ArrayWorker(TENSORS, path, index=0) as worker:
+            path.write_text(path.read_text().replace("min_local_steps = 1", "min_local_steps = 8"))
+            while (current := worker.begin_round()) and (outcome := worker.finish_round(2, 1.0)).is_included:
+                pass
+            assert outcome.reason == "wrong-steps"
+            assert worker.begin_round().number == current.number
+            assert not worker.is_round_over(7)
+            assert worker.finish_round(8, 1.0).is_included
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="WRONG-30: live replicas report damage as an outage")
+def test_verify_reports_damage_on_every_live_replica(cluster, tmp_path):
+    operator = shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
+    wait_until(lambda: len(list(tmp_path.glob("run/data/*/rounds/00000005.record"))) == 3)
+    for path in list(tmp_path.glob("run/data/*/rounds/*.aggregate")):
+        path.write_bytes(b"damaged")
+    with pullpush.Client(operator / "cluster.toml", timeout_seconds=3) as client, pytest.raises(IntegrityError):
+        list(client.verify())
