@@ -44,3 +44,120 @@ One file per design decision, with the options that were tried and those that fa
 | Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
+
+## Bugs
+
+- [LOSS-1: `reset-etcd` left two etcd clusters](loss-1-two-etcd-clusters.md)
+- [LOSS-2: a live launcher overwrote the next run in its directory](loss-2-forgotten-launcher.md)
+- [LOSS-3: one of two server hosts held a majority of the replicas](loss-3-one-host-majority.md)
+- [LOSS-4: a `resume` that failed had given the rounds up](loss-4-failed-resume.md)
+- [LOSS-5: restored hosts forgot the added replicas](loss-5-added-replicas-forgotten.md)
+- [LOSS-6: a clock ordered two uses of `resume`](loss-6-resume-order.md)
+- [LOSS-7: `verify` passed a backup without aggregates](loss-7-verify-backup.md)
+- [LOSS-8: the only copy of a given-up round was deleted](loss-8-given-up-round-deleted.md)
+- [LOSS-9: old cluster files lowered a raised quorum](loss-9-old-cluster-files.md)
+- [LOSS-10: replicas with different damaged records never repaired each other](loss-10-scattered-damage.md)
+- [LOSS-11: completeness of archives without an index](loss-11-unindexed-archives.md)
+- [LOSS-12: records and acknowledgements that outlived the log or a disk](loss-12-delayed-acknowledgements.md)
+- [LOSS-13: the scrub missed damage beneath cached files](loss-13-scrub-page-cache.md)
+- [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
+- [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
+- [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
+- [ACCURACY-4: reversed updates kept much of their weight](accuracy-4-reversed-updates.md)
+- [ACCURACY-5: the filter suppressed classes that only a minority holds](accuracy-5-exclusive-classes.md)
+- [ACCURACY-6: a tensor that one worker trains never changed](accuracy-6-tensor-of-one-worker.md)
+- [ACCURACY-16: the outer gain ignored a dominant shard](accuracy-16-dominant-shard.md)
+- [ACCURACY-17: a restart near the end exports a worse model](accuracy-17-late-restart.md)
+- [The open accuracy bugs](accuracy-open.md)
+- [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
+- [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
+- [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
+- [WRONG-4: a second cluster file was the same run](wrong-4-second-cluster-file.md)
+- [WRONG-5: an optimizer's checkpoint is decayed twice](wrong-5-optimizer-checkpoint.md)
+- [WRONG-6: a LambdaLR in steps that ends above zero is counted in rounds](wrong-6-lambda-in-steps.md)
+- [WRONG-7: BatchNorm silently trains on local statistics](wrong-7-bypassed-batch-norm.md)
+- [WRONG-8: an empty batch commits a variance of 0](wrong-8-empty-batch.md)
+- [WRONG-9: one straggler made finish_by discard most steps](wrong-9-straggler-pace.md)
+- [WRONG-10: the leader's own file set `finish_by`](wrong-10-pacing-from-leaders-file.md)
+- [WRONG-11: a nested scheduler stops after one NaN](wrong-11-nested-scheduler.md)
+- [WRONG-12: assigned rates and differing schedules pass](wrong-12-assigned-options.md)
+- [WRONG-13: optimizers that write their weights back pass](wrong-13-write-back.md)
+- [WRONG-14: an upgrade kept the old release](wrong-14-version.md)
+- [WRONG-15: files of 0.1.0 pinned the outer gain in new runs](wrong-15-pinned-outer-gain.md)
+- [WRONG-16: a run that stopped after a snapshot round looked damaged](wrong-16-missing-snapshot.md)
+- [WRONG-17: an interrupt before the export led to a new run](wrong-17-interrupted-export.md)
+- [WRONG-18: a stale `failure.txt` made a healthy run look failed](wrong-18-stale-failure-file.md)
+- [WRONG-19: single workers decided the exit code and the sync time](wrong-19-claimed-outcomes.md)
+- [WRONG-20: `status` went back, or counted by the cluster file](wrong-20-status.md)
+- [WRONG-21: a new leader went on from an older filter state](wrong-21-older-filter-state.md)
+- [WRONG-22: a restarted worker replays its first batches](wrong-22-replayed-batches.md)
+- [WRONG-23: a module that caches is evaluated with stale weights](wrong-23-cached-evaluation.md)
+- [WRONG-24: validation counts against the step rate](wrong-24-validation-pauses.md)
+- [WRONG-25: smaller faults of the worker](wrong-25-worker-review.md)
+- [WRONG-26: adding workers lowered the default quorum](wrong-26-added-workers-lower-quorum.md)
+- [WRONG-27: readers took a stale or foreign directory for the run](wrong-27-stale-directories.md)
+- [WRONG-28: a standby's outdated file revoked a worker](wrong-28-stale-file-revokes.md)
+- [WRONG-29: replaced replicas lost the timings](wrong-29-lost-timings.md)
+- [WRONG-30 (open): live replicas report damage as an outage](wrong-30-damage-as-outage.md)
+- [WRONG-31: new runs kept `_orig_mod`](wrong-31-compile-prefixes.md)
+- [WRONG-32: BatchNorm diverges when shards differ in brightness (open)](wrong-32-site-brightness.md)
+- [WRONG-33: a restarted BatchNorm run diverges](wrong-33-restarted-batch-norm.md)
+- [WRONG-34: a checkpoint from inside a round freezes the rate](wrong-34-scheduler-checkpoint.md)
+- [WRONG-35: a scheduler stepped every fifth step is accepted](wrong-35-missing-scheduler-calls.md)
+- [WRONG-36: a wrapped loader never reshuffles](wrong-36-wrapped-loader.md)
+- [WRONG-37: fleet BatchNorm fails with tiny batches and rounds](wrong-37-tiny-batches.md)
+- [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
+- [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
+- [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
+- [SECURITY-4: a worker made every replica log without limit](security-4-replica-log-flood.md)
+- [SECURITY-5: f workers set round 1's deadline to a day](security-5-first-deadline.md)
+- [SECURITY-7: the upgrade forgot revocations](security-7-upgrade-revocations.md)
+- [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
+- [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
+- [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
+- [HANG-4: a coordinator that could not lead kept the lease](hang-4-ineligible-coordinator.md)
+- [HANG-6: persistent NaN hung a run that had revoked workers](hang-6-divergence-after-revocation.md)
+- [HANG-7: etcd kept members that had left](hang-7-stale-etcd-members.md)
+- [HANG-8: under median, one cut link stopped the run](hang-8-median-cut-link.md)
+- [HANG-9: a lower quorum did not end the filter's pause](hang-9-filter-pause.md)
+- [HANG-10: a leader that was paused during `resume` stalled the run](hang-10-leader-from-before-resume.md)
+- [HANG-11: a restarted worker crashes if the loader's length raises](hang-11-loader-length.md)
+- [HANG-12: a run that stopped inside a commit was unreadable](hang-12-stopped-inside-commit.md)
+- [HANG-13: workers behind `timeout` outlived the launcher](hang-13-wrapped-workers.md)
+- [HANG-14: `server` and `stop` failed on a host that a replica had left](hang-14-moved-replica.md)
+- [HANG-15: a host that was replaced under the same name took part again](hang-15-same-name-host.md)
+- [HANG-16: a reverted edit, or a tie among the files, kept a replacement waiting](hang-16-ignored-cluster-files.md)
+- [HANG-17: a restart during a replica's removal paused the run](hang-17-restart-during-removal.md)
+- [HANG-18: an invalid edit prevented the export](hang-18-invalid-edit.md)
+- [HANG-19: a rotated log ended the run](hang-19-rotated-log.md)
+- [HANG-20: a large fleet exhausted the leader's descriptors](hang-20-descriptors.md)
+- [HANG-21: `get_model` ignored its timeout](hang-21-download-timeout.md)
+- [HANG-22: status named no hung worker](hang-22-hung-workers.md)
+- [HANG-23: the locks of `workers` and `stop`](hang-23-host-locks.md)
+- [HANG-24: an old batch script and an empty shard](hang-24-upgrade-regressions.md)
+- [HANG-25: regional compilation crashes, and a frozen run cannot be evaluated](hang-25-regional-compile.md)
+- [HANG-26: damage in the commit log stopped the run](hang-26-damaged-commit-log.md)
+- [HANG-27: a 5 GiB model never got round 0](hang-27-large-model.md)
+- [HANG-28: make failed on Python 3.15](hang-28-newest-python.md)
+- [HANG-30: a second failure while an etcd member rejoins (open)](hang-30-failure-during-rejoin.md)
+- [HANG-31: crashes after the main thread's end, and from WORLD_SIZE](hang-31-main-thread-and-world-size.md)
+- [HANG-32: a stale refusal discarded an acknowledged slice](hang-32-duplicate-in-report.md)
+- [HANG-33: concurrent revocations went below the quorum](hang-33-concurrent-revocations.md)
+- [HANG-34: revoking many workers failed half applied](hang-34-many-revocations.md)
+- [HANG-36: raising `min_local_steps` stalled the run](hang-36-raised-step-minimum.md)
+- [HANG-37: NaN stays in a wrapped optimizer](hang-37-wrapped-optimizer.md)
+- [HANG-38: skipping non-finite losses prevents the reset](hang-38-skipped-losses.md)
+- [HANG-40: a script that loads its own checkpoint cannot resume after an edit](hang-40-checkpoint-blocks-resumption.md)
+- [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
+- [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
+- [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
+- [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
+- [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
+
+## Attempts that are not in the product
+
+- [Whitening before the sketch](unreleased-whitening.md)
+- [The fall of a warm start, and the step damping](unreleased-step-damping.md)
+- [The response to decoy offsets](unreleased-decoy-offsets.md)
+- [Attacks by a reader of the aggregation rule](unreleased-independent-attack.md)
+- [Encodings and accuracy](unreleased-compression.md)
