@@ -42,7 +42,7 @@ def test_script_that_enables_distributed_training_by_world_size_starts(tmp_path)
     subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, timeout=120, check=True)
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-1: a round of under ten steps takes its statistics from one batch")
+@pytest.mark.xfail(strict=True, reason="WRONG-37: a round of under ten steps takes its statistics from one batch")
 def test_short_rounds_of_tiny_batches_give_buffers_as_precise_as_plain_batch_norm():
     torch.manual_seed(0)
     layer = nn.BatchNorm1d(64)
