@@ -111,6 +111,7 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
 - [SECURITY-4: a worker made every replica log without limit](security-4-replica-log-flood.md)
 - [SECURITY-5: f workers set round 1's deadline to a day](security-5-first-deadline.md)
+- [SECURITY-6: workers can read keys that are not theirs](security-6-shared-keys.md)
 - [SECURITY-7: the upgrade forgot revocations](security-7-upgrade-revocations.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
@@ -139,6 +140,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-26: damage in the commit log stopped the run](hang-26-damaged-commit-log.md)
 - [HANG-27: a 5 GiB model never got round 0](hang-27-large-model.md)
 - [HANG-28: make failed on Python 3.15](hang-28-newest-python.md)
+- [HANG-29: duplicate workers, handled errors and occupied ports end a run](hang-29-launcher-races.md)
 - [HANG-30: a second failure while an etcd member rejoins (open)](hang-30-failure-during-rejoin.md)
 - [HANG-31: crashes after the main thread's end, and from WORLD_SIZE](hang-31-main-thread-and-world-size.md)
 - [HANG-32: a stale refusal discarded an acknowledged slice](hang-32-duplicate-in-report.md)
@@ -152,7 +154,14 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
+- [OTHER-4: the documents contradict each other](other-4-contradictions.md)
+- [OTHER-5: smaller broken promises](other-5-minor-promises.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
+- [TEST-2: the fault harness avoids bugs](test-2-harness-gaps.md)
+- [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
+- [TEST-4: cluster and fault tests do not use the default settings](test-4-pinned-settings.md)
+- [TEST-5: platforms that were never run](test-5-untested-platforms.md)
+- [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
 
 ## Attempts that are not in the product
 

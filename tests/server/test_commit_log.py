@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 import re
+import secrets
 import signal
 import zlib
 
@@ -18,7 +19,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.records import Commit, Record, SealedContribution
 from pullpush.server.commit_log import etcd as etcd_log
 from pullpush.server.commit_log import sqlite as sqlite_log
-from pullpush.server.commit_log.etcd_keys import encode_base64
+from pullpush.server.commit_log.etcd_keys import HEAD_KEY, encode_base64
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 from tests.cli.commands import wait_until
@@ -129,17 +130,23 @@ def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_clust
                 await log.read_head()
             return await log.read_head()
 
+    def inject_damage():
+        """Returns whether etcd-0 serves the damage. It can keep the intact value in memory until a later write."""
+        gateway, member = EtcdGateway(config), config.servers["etcd-0"]
+        marker = secrets.token_hex()
+        gateway.call(member, "kv/put", {"key": encode_base64(marker)})
+        wait_until(lambda: marker.encode() in path.read_bytes())
+        with path.open("r+b") as file:  # The member has the file mapped, so it sees the change.
+            for match in re.finditer(re.escape(value), file.read()):
+                file.seek(match.start())
+                file.write(flip_bit(value, -1))
+        (entry,) = gateway.call(member, "kv/range", {"key": HEAD_KEY})["kvs"]
+        return entry["value"] == encode_base64(flip_bit(value, -1))
+
     os.kill(etcd_cluster.processes["etcd-0"].pid, signal.SIGSTOP)  # Its monitor would replace the damaged database.
     asyncio.run(write_head())
     wait_until(lambda: value in path.read_bytes())
-    # etcd serves a value from a buffer until its transaction is fsynced, which a later transaction proves.
-    EtcdGateway(config).call(config.servers["etcd-0"], "kv/put", {"key": encode_base64("later-transaction")})
-    wait_until(lambda: b"later-transaction" in path.read_bytes())
-    with path.open("r+b") as file:  # The member has the file mapped, so it sees the change.
-        content = file.read()
-        for match in re.finditer(re.escape(value), content):
-            file.seek(match.start())
-            file.write(flip_bit(value, -1))
+    wait_until(inject_damage)
     assert asyncio.run(read_head()) == record
 
 
