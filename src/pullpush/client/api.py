@@ -180,7 +180,7 @@ class Client:
             return None
         with contextlib.suppress(UnavailableError):  # A head after the failure removes the file.
             self._reader.run_coroutine(self._reader.read_head(None))
-        return read_failure_file(config)
+        return read_failure_file(config, are_servers_running=any(self.get_replica_statuses().values()))
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:
         """Returns each replica's status, or None for one that does not answer."""

@@ -110,7 +110,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
         try:
             overview.leader = client.get_status()
         except UnavailableError as error:
-            failure = read_failure_file(config)
+            failure = read_failure_file(config, are_servers_running=any(pending_health.result().replicas.values()))
             overview.state = "failed" if failure else "no-leader"
             overview.reason = failure or str(error)
     health = pending_health.result()

@@ -171,6 +171,17 @@ class CommitRequest(Struct, frozen=True):
     log_id: LogId
 
 
+class RunFailure(Struct, frozen=True):
+    """Leader to replica: why no round follows `head_id` in `generation`.
+
+    Replicas keep it in memory and copy it from each other, so it ends only when all of them stop.
+    """
+
+    head_id: AttemptId
+    generation: int
+    reason: str
+
+
 class ReplicaStatus(Struct, frozen=True):
     """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
 
@@ -199,6 +210,7 @@ class ReplicaStatus(Struct, frozen=True):
     """The run's replicas that its cluster file lacks, and that a peer has introduced."""
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
+    failure: RunFailure | None = None
 
     @property
     def head_round(self) -> int:

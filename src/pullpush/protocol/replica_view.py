@@ -8,7 +8,7 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 
 _Value = TypeVar("_Value")
@@ -171,6 +171,12 @@ class ReplicaView:
     def find_proposed_membership(self) -> Membership | None:
         """Returns the membership that the cluster files of a majority of the replicas agree on."""
         return self._find_majority_value(lambda status: status.proposed_membership)
+
+    def find_failure(self, head: Record | None) -> RunFailure | None:
+        """Returns the failure of the round after `head`, if some replica holds one that no resumption has ended."""
+        position = head and (head.commit.id, self.resumption.generation)
+        failures = filter(None, (status.failure for status in self.statuses.values()))
+        return next((failure for failure in failures if (failure.head_id, failure.generation) == position), None)
 
     def check_address(self, server: ServerSpec) -> None:
         """Raises UnavailableError if the cluster files on other hosts do not confirm the address of `server`.

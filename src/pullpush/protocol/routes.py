@@ -15,6 +15,7 @@ from pullpush.protocol.messages import (
     PrepareRequest,
     ReducePlan,
     ReplicaStatus,
+    RunFailure,
     RunStatus,
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
@@ -87,6 +88,7 @@ PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
 COMMIT = MessageRoute[CommitRequest, bool]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
+SET_FAILURE = MessageRoute[RunFailure, bool]("set-failure", _COORDINATOR)
 ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)
 RELEASE_HEAD = MessageRoute[Resumption, bool]("release-head", _OPERATOR)

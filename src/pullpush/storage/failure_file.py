@@ -19,10 +19,11 @@ def write_failure_file(directory: Path, reason: str, last_round: int | None = No
         write_atomically(directory / FAILURE_FILE_NAME, [text.encode(), b"\n"])
 
 
-def read_failure_file(config: Config) -> str | None:
-    """Returns the reason for which the run's last launcher failed, unless that was a deadline that has been moved."""
+def read_failure_file(config: Config, *, are_servers_running: bool = False) -> str | None:
+    """Returns why the run's last launcher failed. A deadline counts only if it has passed and the servers are down."""
     reason, _ = _parse_failure_file(config.path.parent)
-    if reason == OVERDUE_REASON and not (config.run.finish_by and config.run.finish_by < datetime.now(UTC)):
+    is_overdue = config.run.finish_by is not None and config.run.finish_by < datetime.now(UTC)
+    if reason == OVERDUE_REASON and (are_servers_running or not is_overdue):
         return None
     return reason
 

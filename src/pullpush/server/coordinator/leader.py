@@ -13,7 +13,7 @@ from pullpush.concurrency import race, start_task
 from pullpush.errors import RunFailedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.messages import PrepareReply, RunStatus
+from pullpush.protocol.messages import PrepareReply, RunFailure, RunStatus
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.coordinator.attempt import Attempt
@@ -38,6 +38,8 @@ class Leader:
         self.term = term
         self._replica_watch = ReplicaWatch(term, view)
         self.collector = Collector(term, subscribed, announce_to_workers)
+        if failure := view.find_failure(term.run.head):
+            self.collector.failure = failure.reason
         self._pacer = Pacer()
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
@@ -52,15 +54,22 @@ class Leader:
     async def _run_rounds(self) -> None:
         await self.collector.start_placing()
         try:
-            while not self.term.run.head.commit.is_final:
+            while not self.term.run.head.commit.is_final and not self.collector.failure:
                 await self._run_round()
             await asyncio.gather(*self._timing_tasks)
-            self._is_finished = True
+            self._is_finished = self.term.run.head.commit.is_final
         except RunFailedError as error:
             _logger.error("%s", error)
-            self.collector.failure = f"round {self.collector.state.number}: {error}"
-            self.collector.send_announcement()
+            await self._fail_run(f"round {self.collector.state.number}: {error}")
         await asyncio.Future()
+
+    async def _fail_run(self, reason: str) -> None:
+        """Tells the replicas first: workers exit at the announcement, so a successor could not reproduce the cause."""
+        term = self.term
+        failure = RunFailure(term.run.head.commit.id, term.run.generation, reason)
+        await term.replicas.call_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, lambda _: failure)
+        self.collector.failure = reason
+        self.collector.send_announcement()
 
     async def _run_round(self) -> None:
         """Commits the open round, and opens the next."""

@@ -12,7 +12,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.server.commit_log.interface import CommitLog
@@ -61,6 +61,7 @@ class Follower:
         self._is_resume_requested = False
         self.problem: str | None = "starting"
         self.damage: str | None = None
+        self.failure: RunFailure | None = None
 
     def get_status(self) -> ReplicaStatus:
         """Returns the status as of now."""
@@ -79,6 +80,7 @@ class Follower:
             held_generations=tuple(hold.generation for hold in self.decisions.holds),
             revoked=self.decisions.revoked,
             log_id=self._log_id,
+            failure=self.failure,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
             file_version=file_version,
@@ -146,6 +148,7 @@ class Follower:
         except UnavailableError as error:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
         await self._fetch_rule_state(view)
+        self.failure = view.find_failure(chain.head) or self.failure
         if self.is_ready:
             return
         witness_head = logged if registered_id == log_id != NO_LOG_ID else None

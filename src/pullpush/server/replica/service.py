@@ -13,7 +13,7 @@ from pullpush.errors import IntegrityError, PullPushError, RefusedError, Unavail
 from pullpush.files import check_pinned_paths, pin_path
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
-from pullpush.protocol.messages import CommitRequest, PrepareReply, PrepareRequest, ReplicaStatus
+from pullpush.protocol.messages import CommitRequest, PrepareReply, PrepareRequest, ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
 from pullpush.server.commit_log.factory import open_commit_log
 from pullpush.server.replica.chain import write_snapshot
@@ -50,6 +50,7 @@ class Replica(Service):
         self.add_message_route(routes.COMMIT, self._handle_commit)
         self.add_message_route(routes.ADOPT_LOG, self._handle_adopt_log)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
+        self.add_message_route(routes.SET_FAILURE, self._handle_set_failure)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
         self.add_message_route(routes.RELEASE_HEAD, self._handle_release_head)
@@ -118,6 +119,13 @@ class Replica(Service):
     async def _handle_add_revoked(self, call: Call, workers: frozenset[int]) -> bool:
         await self._require_ready(None)
         await self._follower.add_decisions(workers, NO_RESUMPTION)
+        return True
+
+    async def _handle_set_failure(self, call: Call, failure: RunFailure) -> bool:
+        await self._require_ready(None)
+        if self._chain.head_round > failure.head_id.round:
+            raise RefusedError("conflict", f"round {failure.head_id.round + 1} is committed")
+        self._follower.failure = failure
         return True
 
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:
