@@ -10,3 +10,6 @@ disputes its address wins a tie. The replaced host loses the same tie.
 
 **Tests.** `test_running_process_follows_a_file_that_takes_an_added_worker_back` and
 `test_newer_file_breaks_a_tie_between_a_replacement_and_the_replaced_host` in tests/server/test_file_revisions.py.
+
+**A failed read.** A process noted the file's modification time before it read the file, so one failed read, such as at the descriptor limit, made it ignore
+that edit for good. It now reads the file at every poll until it has loaded it. The test is `test_edit_is_read_again_after_a_failed_read`.

@@ -2,6 +2,7 @@
 
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from msgspec.structs import replace
 
 from harness.faults.cluster import FaultCluster
@@ -40,10 +41,24 @@ def test_hosts_restored_from_images_do_not_undo_an_edit_by_hand(tmp_path):
         wait_for_membership(cluster)
 
 
-def test_old_bundles_on_current_disks_do_not_lower_the_quorum(tmp_path):
+@pytest.mark.parametrize("revision", [1, None])
+def test_old_bundles_on_current_disks_do_not_lower_the_quorum(tmp_path, revision):
     with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=4, revision=2) as cluster:
         cluster.start_all()
-        cluster.give_cluster_file(replace_run(cluster.config.document, quorum=1, revision=1), *RESTORED)
+        cluster.give_cluster_file(replace_run(cluster.config.document, quorum=1, revision=revision), *RESTORED)
+        assert_quorum_stays(cluster, 4)
+
+
+def test_images_with_an_edit_that_their_replicas_had_not_seen_do_not_undo_a_later_edit(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, quorum=1) as cluster:
+        cluster.start_all()
+        cluster.back_up_disks(*RESTORED)
+        cluster.wait_for_rounds(3)
+        cluster.save_cluster_file(replace_quorum(cluster.config.document, 4))
+        wait_for_membership(cluster)
+        lose_disks(cluster, "old", *RESTORED)
+        cluster.give_cluster_file(replace_quorum(cluster.config.document, 2), *RESTORED)
+        cluster.start(*RESTORED)
         assert_quorum_stays(cluster, 4)
 
 

@@ -1,6 +1,8 @@
 """How edits of the cluster file are numbered, reloaded and adopted."""
 
 import asyncio
+import errno
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +14,9 @@ from pullpush.launcher.deploy.bundles import write_bundles
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.records import Commit, Record
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.coordinator import recovery
 from pullpush.server.coordinator.reconfiguration import plan_membership
 from pullpush.transport import config_reload
 
@@ -34,7 +38,7 @@ def replace_run(config, **settings):
     return Config(replace(config.document, run=replace(config.run, **settings)), config.path)
 
 
-def create_view(config, replica_configs):
+def create_view(config, replica_configs, edited_round=0):
     statuses = {
         f"replica-{index}": ReplicaStatus(
             None,
@@ -42,7 +46,7 @@ def create_view(config, replica_configs):
             None,
             0,
             proposed_membership=Membership.from_config(own),
-            file_version=FileVersion(own.run.revision or 0),
+            file_version=FileVersion(own.run.revision or 0, edited_round),
             listed_servers=own.document.servers,
         )
         for index, own in enumerate(replica_configs)
@@ -58,7 +62,7 @@ def test_added_workers_do_not_lower_the_default_quorum_but_the_operator_can(conf
     assert (planned.worker_count, planned.quorum) == (10, config.quorum)
     assert plan_membership(planned, create_view(larger, [larger] * 3)) == (planned, None)
     lowered = replace_run(larger, quorum=larger.quorum)
-    assert plan_membership(planned, create_view(lowered, [lowered] * 3)).membership.quorum == larger.quorum
+    assert plan_membership(planned, create_view(lowered, [lowered] * 3, 5)).membership.quorum == larger.quorum
 
 
 def test_init_raises_the_revision_with_every_change_and_only_then(config):
@@ -88,3 +92,48 @@ def test_running_process_follows_a_file_that_takes_an_added_worker_back(config, 
         return await asyncio.wait_for(anext(config_reload.watch_cluster_file(add_worker(config))), 10)
 
     assert asyncio.run(read_next_config()).worker_count == config.worker_count
+
+
+def create_released_membership(config):
+    """Returns the membership as revision f832a16 stored it."""
+    return replace(Membership.from_config(config), has_default_quorum=False, pacing=None)
+
+
+@pytest.mark.parametrize("revision", [1, None])
+def test_images_from_before_an_upgrade_do_not_undo_a_quorum_that_was_raised_with_it(config, revision):
+    old = replace_run(config, quorum=1)
+    new = replace_run(config, quorum=4, revision=revision)
+    upgraded = plan_membership(create_released_membership(old), create_view(new, [new] * 3)).membership
+    assert upgraded.quorum == 4
+    assert plan_membership(upgraded, create_view(new, [new] * 3)) == (upgraded, None)
+    membership, problem = plan_membership(upgraded, create_view(new, [old, old, new]))
+    assert membership == upgraded and "older cluster file" in problem
+
+
+def test_workers_that_are_added_with_an_upgrade_do_not_lower_the_default_quorum(config):
+    larger = add_worker(config)
+    view = create_view(larger, [larger] * 3)
+    assert plan_membership(create_released_membership(config), view).membership.quorum == config.quorum
+    first_release_head = Record(
+        commit=Commit(round=3, attempt="1-a", parent_hash="", model_hash=""),
+        config_hash="",
+        committed_at=0,
+        quorum=config.quorum,
+    )
+    assert recovery._choose_first_membership(view, first_release_head).quorum == config.quorum
+
+
+def test_edit_is_read_again_after_a_failed_read(config, monkeypatch):
+    monkeypatch.setattr(config_reload, "_POLL_SECONDS", 0.01)
+    add_worker(config).document.save(config.path)
+    read_text = Path.read_text
+
+    def fail_once(path, **options):
+        monkeypatch.setattr(Path, "read_text", read_text)
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    async def read_next_config():
+        monkeypatch.setattr(Path, "read_text", fail_once)
+        return await asyncio.wait_for(anext(config_reload.watch_cluster_file(config)), 10)
+
+    assert asyncio.run(read_next_config()).worker_count == config.worker_count + 1

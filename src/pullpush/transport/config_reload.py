@@ -16,19 +16,22 @@ _logger = logging.getLogger(__name__)
 
 async def watch_cluster_file(config: Config) -> AsyncIterator[Config]:
     """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored."""
-    loaded_timestamp = None
+    loaded_version = logged_error = None
     while True:
         await asyncio.sleep(_POLL_SECONDS)
         try:
-            timestamp = config.path.stat().st_mtime_ns
-            if timestamp == loaded_timestamp:
+            status = config.path.stat()
+            version = status.st_ino, status.st_size, status.st_mtime_ns
+            if version == loaded_version:
                 continue
-            loaded_timestamp = timestamp
             with suspend_recording():
                 config = _reload_config(config)
-        except (OSError, ConfigError) as error:
-            _logger.warning("ignoring the changed cluster file: %s", error)
+        except (OSError, ConfigError) as error:  # The next poll reads the file again, since a read can fail by itself.
+            if str(error) != logged_error:
+                _logger.warning("ignoring the changed cluster file: %s", error)
+            logged_error = str(error)
         else:
+            loaded_version, logged_error = version, None
             yield config
 
 

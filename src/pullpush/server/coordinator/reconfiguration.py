@@ -24,7 +24,9 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
         return MembershipPlan(committed, disagreement if view.has_majority() else None)
     version = find_file_version(view, proposed, known_version)
     adopted = msgspec.structs.replace(proposed, file_version=version or committed.file_version)
-    if proposed.has_default_quorum and committed.has_default_quorum:  # The formula can fall as workers are added.
+    # The formula can fall as workers are added. Release 0.1.0 did not store whether a quorum is the default.
+    is_upgrade_with_workers = committed.file_version is None and proposed.worker_count > committed.worker_count
+    if proposed.has_default_quorum and (committed.has_default_quorum or is_upgrade_with_workers):
         adopted = msgspec.structs.replace(adopted, quorum=max(proposed.quorum, committed.quorum))
     if version is None and adopted != committed:
         return MembershipPlan(
@@ -40,6 +42,7 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
         )
     if problem := _find_replica_problem(committed, proposed, view):
         return MembershipPlan(msgspec.structs.replace(adopted, replicas=committed.replicas), problem)
+    adopted = exclude_unedited_files(adopted)
     if differing := sorted(name for name, status in view.ready.items() if status.proposed_membership != proposed):
         difference = "has other workers, replicas, quorum or deadlines than the run"
         return MembershipPlan(adopted, f"the cluster file of {', '.join(differing)} {difference}")
@@ -48,17 +51,22 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
 
 def find_file_version(view: ReplicaView, proposed: Membership, known: FileVersion) -> FileVersion | None:
     """Returns the version of the files that propose `proposed`, or None if all are older than `known`."""
-    versions = [
-        FileVersion(status.file_version.revision or known.revision, status.file_version.edited_round)
-        for status in view.ready.values()
-        if status.proposed_membership == proposed
-    ]
+    versions = [status.file_version for status in view.ready.values() if status.proposed_membership == proposed]
     # The earliest sighting counts, so that every replica that saw this edit goes on supporting it.
     return max(
         (version for version in versions if version >= known),
         key=lambda version: (version.revision, version.edited_round > 0, -version.edited_round),
         default=None,
     )
+
+
+def exclude_unedited_files(membership: Membership) -> Membership:
+    """Returns `membership` with a version that only a higher revision, or an edit that a replica sees, can reach.
+
+    A disk from before an upgrade has no record of edits, so its version would equal that of the file in force.
+    """
+    revision, edited_round = membership.file_version or FileVersion()
+    return msgspec.structs.replace(membership, file_version=FileVersion(revision, max(edited_round, 1)))
 
 
 def _find_replica_problem(committed: Membership, proposed: Membership, view: ReplicaView) -> str | None:

@@ -33,7 +33,7 @@ from pullpush.server.coordinator.attempt import compute_config_hash, create_atte
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
 from pullpush.server.coordinator.placement import choose_slice_count
-from pullpush.server.coordinator.reconfiguration import find_file_version
+from pullpush.server.coordinator.reconfiguration import exclude_unedited_files, find_file_version
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
@@ -158,7 +158,10 @@ def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membersh
     known_workers = [*head.earlier_nonces, *(member.worker for member in head.sealed)] if head else []
     if (last_index := max(known_workers, default=0)) >= membership.worker_count:
         raise ConfigError(f"the run has a worker {last_index}, which the cluster file lacks; restore its entry")
-    return replace(membership, file_version=find_file_version(view, membership, FileVersion()))
+    version = find_file_version(view, membership, FileVersion())
+    if head and membership.has_default_quorum:  # Workers that are added with the upgrade can lower the formula.
+        membership = replace(membership, quorum=max(membership.quorum, head.quorum))
+    return exclude_unedited_files(replace(membership, file_version=version))
 
 
 async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
