@@ -272,7 +272,10 @@ class Simulation:
             site_rows = [uploads.channel_payloads[name][contributors[sites == site]] for site in np.unique(sites)]
             segments = []
             for segment in channel.list_segments():
-                summaries = [channel.summarize_rows(rows[:, segment].copy(), segment, len(sites)) for rows in site_rows]
+                summaries = [
+                    channel.summarize_rows(rows[:, segment].copy(), segment, len(sites), len(site_rows))
+                    for rows in site_rows
+                ]
                 segments.append(channel.combine_rows(np.concatenate(summaries), segment))
             channel.apply_aggregate(np.concatenate(segments), self.channel_values[name], self.channel_values[name])
 

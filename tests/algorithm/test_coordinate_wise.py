@@ -11,7 +11,7 @@ def aggregate_buffer(rows):
     buffer_spec = TensorSpec("buffer", rows.dtype.name, rows.shape[1:], "buffer")
     channel = BufferChannel(Layout([TensorSpec("weight", "float32", (1,)), buffer_spec]))
     segment = slice(0, rows[0].nbytes)
-    summary = channel.summarize_rows(rows.view(np.uint8), segment, len(rows))
+    summary = channel.summarize_rows(rows.view(np.uint8), segment, len(rows), 1)
     return channel.combine_rows(summary, segment).view(rows.dtype)
 
 
@@ -39,3 +39,19 @@ def test_buffer_on_which_a_majority_agrees_is_exact(dtype):
 
 def test_large_integer_buffer_is_not_rounded():
     assert aggregate_buffer(np.array([[2**60 + 1], [2**60 + 3], [0]])) == [2**60 + 1]
+
+
+@pytest.mark.parametrize(("site_count", "site_size"), [(4, 64), (42, 24), (64, 3), (125, 8), (256, 1)])
+def test_tenth_of_the_workers_cannot_set_a_buffer_however_small_the_sites(site_count, site_size):
+    """ACCURACY-18"""
+    worker_count = site_count * site_size
+    channel = BufferChannel(Layout([TensorSpec("weight", "float32", (1,)), TensorSpec("b", "float32", (1,), "buffer")]))
+    segment = slice(0, 4)
+    for attackers_per_site in range(1, site_size + 1):
+        values = np.random.default_rng(0).uniform(size=(site_count, site_size)).astype(np.float32)
+        values[:, :attackers_per_site].flat[: worker_count // 10] = 9
+        summaries = [
+            channel.summarize_rows(site[:, None].view(np.uint8), segment, worker_count, site_count) for site in values
+        ]
+        [median] = channel.combine_rows(np.concatenate(summaries), segment).view(np.float32)
+        assert 0.375 <= np.mean(values <= median) <= 0.625

@@ -11,7 +11,7 @@ from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import Array
 
 MAX_SUMMARY_ROWS = 64
-"""The median is exact up to this many workers. Beyond it, the sites send about this many order statistics in all."""
+"""The median is exact up to this many workers. Beyond it, up to 16 sites send about this many rows in all."""
 _SEGMENT_BYTES = 2**14
 
 
@@ -33,11 +33,11 @@ class BufferChannel(Channel):
             for first in range(span.start, span.stop, _SEGMENT_BYTES)
         ]
 
-    def count_summary_rows(self, row_count: int, contributor_count: int) -> int:
-        return len(range(row_count)[_get_summary_ranks(contributor_count)])
+    def count_summary_rows(self, row_count: int, contributor_count: int, site_count: int) -> int:
+        return len(range(row_count)[_get_summary_ranks(contributor_count, site_count)])
 
-    def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int) -> Bytes:
-        return _select_ranks(rows.view(self._get_dtype(segment)), _get_summary_ranks(contributor_count))
+    def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
+        return _select_ranks(rows.view(self._get_dtype(segment)), _get_summary_ranks(contributor_count, site_count))
 
     def combine_rows(self, rows: Bytes, segment: slice) -> Bytes:
         middle = (len(rows) - 1) // 2
@@ -47,9 +47,12 @@ class BufferChannel(Channel):
         return next(dtype for dtype, span in self.layout.buffer_runs if segment.start < span.stop)
 
 
-def _get_summary_ranks(contributor_count: int) -> slice:
-    """Returns the middle rank of every `stride` ranks, so that each order statistic stands for `stride` workers."""
-    stride = math.ceil(contributor_count / MAX_SUMMARY_ROWS)
+def _get_summary_ranks(contributor_count: int, site_count: int) -> slice:
+    """Returns the middle rank of every `stride` ranks, so that each order statistic stands for `stride` workers.
+
+    Each site shifts the median by up to half a stride, so the stride shrinks to keep the sum under an eighth of all.
+    """
+    stride = min(math.ceil(contributor_count / MAX_SUMMARY_ROWS), max(contributor_count // (4 * site_count), 1))
     return slice((stride - 1) // 2, None, stride)
 
 

@@ -35,11 +35,11 @@ class Channel(ABC):
         """Returns consecutive byte ranges that cover a payload. Each is reduced and streamed independently."""
         return [slice(0, self.size)]
 
-    def count_summary_rows(self, row_count: int, contributor_count: int) -> int:
+    def count_summary_rows(self, row_count: int, contributor_count: int, site_count: int) -> int:
         """Returns the number of rows that `summarize_rows` returns for `row_count` rows."""
         return row_count
 
-    def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int) -> Bytes:
+    def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
         """Returns the rows that a site sends to the owner, given `rows[worker, byte of segment]` of its workers."""
         return rows
 

@@ -75,7 +75,8 @@ class ChannelReduction(Reduction):
         self._payloads = payloads
         self._segments = channel.list_segments()
         self.segment_sizes = [segment.stop - segment.start for segment in self._segments]
-        self.site_sum_size = channel.count_summary_rows(len(plan.tokens), plan.contributor_count) * channel.size
+        row_count = channel.count_summary_rows(len(plan.tokens), plan.contributor_count, len(plan.sources))
+        self.site_sum_size = row_count * channel.size
         self.summing_sources = plan.sources
 
     def split_site_sum(self, size: int) -> list[int]:
@@ -86,7 +87,8 @@ class ChannelReduction(Reduction):
         segment = self._segments[index]
         rows = np.array([payload[segment] for payload in self._payloads], np.uint8)
         rows = rows.reshape(-1, self.segment_sizes[index])
-        return self._channel.summarize_rows(rows, segment, self.plan.contributor_count).reshape(-1)
+        summary = self._channel.summarize_rows(rows, segment, self.plan.contributor_count, len(self.plan.sources))
+        return summary.reshape(-1)
 
     def combine_segment(self, index: int, site_segments: list[Bytes]) -> Bytes:
         rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[index])
