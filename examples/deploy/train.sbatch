@@ -9,8 +9,9 @@
 # The first three nodes are servers and the others workers. RUN_DIRECTORY must be on a shared file system, and receives
 # the committed rounds and model.safetensors, but no key. Keys stay under LOCAL_DIRECTORY (by default /var/tmp), which must
 # be on each node's own disk: the signing keys on the first node, and on every node its own bundle.
-# The job's exit code is that of `pullpush wait`, or 143 if all workers keep failing. To resume a run, submit it again
-# with the same --nodelist; if its deadline has passed, first set a later finish_by in its cluster file.
+# The job's exit code is that of `pullpush wait`, of an earlier command that fails (1 for `check`), or 143 if all workers
+# keep failing. To resume a run, submit it again with the same --nodelist; if its deadline has passed, first set a
+# later finish_by in its cluster file.
 set -euo pipefail
 
 directory=$(realpath -m "$1")
