@@ -1,5 +1,6 @@
 """Wrappers, rotated logs, full disks, invalid edits and single workers do not take a launcher down."""
 
+import contextlib
 import errno
 import os
 import subprocess
@@ -73,6 +74,23 @@ def test_command_in_a_process_group_of_its_own_ends_with_the_launcher(command, i
         else:
             os.write(launcher.stdin.fileno(), b"\n")
         wait_until(lambda: not any(map(is_alive, descendants)), 20)
+
+
+@pytest.mark.xfail(strict=True, reason="HANG-13: a daemon is in neither the process tree nor the process group")
+def test_daemon_ends_with_the_launcher(tmp_path):
+    pid_path = tmp_path / "pid"
+    command = ["setsid", "--fork", "sh", "-c", 'echo $$ > "$0"; exec sleep 60', str(pid_path)]
+    process = ManagedProcess("worker", command, None)
+    process.start()
+    process.wait()
+    wait_until(lambda: pid_path.exists() and pid_path.read_text().endswith("\n"))
+    daemon = psutil.Process(int(pid_path.read_text()))
+    try:
+        process.kill()
+        wait_until(lambda: not is_alive(daemon), 2)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            daemon.kill()
 
 
 def test_process_is_restarted_after_its_log_was_rotated(tmp_path):
