@@ -4,4 +4,22 @@
 
 **Cause.** The fix of WRONG-3 attributes the checkpoint's values to the edit.
 
-**Open.** That fix stays, since it replaces a silently wrong model with a refusal. No test shows this yet.
+**Fix.** Changed parameters are accepted if some committed model is within four times its round's step plus spread of them,
+and is correlated with them. The second condition matters because large local steps make the first admit any model. A changed
+frozen tensor is always refused. An unedited script may also give another sample of round 0's distributions, which is what a
+seed from a job id does.
+
+| Option not taken | Why |
+|---|---|
+| Compare with the committed hashes | A checkpoint holds a worker's local model, from any step. |
+| Run the script's earlier version too | It refuses an edit that adds or repairs the loading of the checkpoint. |
+| Trace the files that the script reads | `safetensors` opens them outside Python, and a log or cache would count too. |
+
+On a small CNN with BatchNorm, AdamW and two classes per worker, all 32 checkpoints from within rounds 1 to 6 were accepted,
+and five other initializations were not.
+
+**Cost and limits.** A refusal replays the whole run. New weights that lie as close to the run's path as its workers did are
+ignored like a checkpoint. A checkpoint far from every commit, such as a slow moving average, is refused; the error names the
+file whose deletion skips the check.
+
+**Tests.** `test_script_that_loads_its_checkpoint_*` and `test_unedited_script_*` in `tests/cli/test_run_identity.py`.

@@ -9,8 +9,12 @@ The run resumed from the random round 0 and exited with 0.
 moves to `untrained-*`. With trained rounds, an edited script is captured twice, and is refused if a tensor is equal in
 both captures but differs from round 0. One capture cannot tell new weights from an unseeded initialization.
 
-**Cost and limits.** The script starts up to twice more. After round 1, an edit in an imported module, or from fixed to
-random values, is not detected. A finished run that is named with `--output-directory` still writes its outputs again,
-and says so.
+Hashes of the command's files missed an edit in an imported module, so every resumption now captures the model. That also
+covers settings files and replaced weight files. [HANG-40](hang-40-checkpoint-blocks-resumption.md) has the values that are
+accepted although they differ.
 
-**Tests.** `test_corrected_script_*` and `test_trained_run_resumes_*` in `tests/cli/test_run_identity.py`.
+**Cost and limits.** The script starts once more on every resumption, and twice if its values differ from round 0. After
+round 1, an edit from fixed to unseeded values is not detected. A finished run that is named with `--output-directory` still
+writes its outputs again, and says so.
+
+**Tests.** `test_corrected_script_*` and `test_trained_run_*` in `tests/cli/test_run_identity.py`.

@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -13,7 +14,11 @@ from msgspec.structs import replace
 
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings
+from pullpush.errors import CrashLoopError
 from pullpush.launcher.deploy.host import run_workers
+from pullpush.launcher.local.launch_record import LaunchRecord
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.local.ports import LOOPBACK
 from pullpush.launcher.locks import stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess
@@ -146,3 +151,21 @@ def test_empty_shard_stops_only_its_worker(tmp_path):
 def test_empty_shard_that_the_quorum_needs_ends_the_run(tmp_path):
     arguments = ["run", "--workers", 2, "--no-etcd", sys.executable, "-c", EMPTY_SHARD_WORKER]
     assert "worker 1 gave no batch" in run_pullpush(*arguments, cwd=tmp_path, expected_code=2).stderr
+
+
+def test_crash_looping_replicas_are_counted_over_the_committed_set(tmp_path):
+    tensors = {"weight": np.zeros(4, np.float32)}
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=9)) as cluster:
+        wait_for_stored_round(tmp_path, 0)
+    config = cluster.config
+    added = [replace(config.servers["replica-0"], name=f"replica-{index}", port=index) for index in range(3, 6)]
+    with_added = Config(replace(config.document, servers=(*config.document.servers, *added)), config.path)
+    run = LocalRun(LocalCluster(with_added), LaunchRecord(options={}, started_at=0, finish_by=None))
+
+    def check_servers(*indices):
+        crash_loops = {f"replica-{index}": "exited" for index in indices}
+        run._check_servers(SimpleNamespace(get_crash_loops=lambda: crash_loops), None)
+
+    check_servers(2, 3, 4, 5)
+    with pytest.raises(CrashLoopError, match="2 processes"):
+        check_servers(0, 1)

@@ -1,6 +1,7 @@
 """No command presents an earlier run, initial model, failure or setting as the one that the user asked for."""
 
 import json
+import os
 import shutil
 import signal
 import threading
@@ -35,6 +36,25 @@ with pullpush.ArrayWorker({{"body": np.full(4, {value}, "f"), "head": np.random.
             raise pullpush.ConfigError("the script is wrong")
         worker.finish_round(1, 1.0)
 time.sleep({exit_seconds})
+"""
+CHECKPOINT_SCRIPT = """
+import os, time
+import numpy as np
+import pullpush
+
+path = "checkpoint.npy"
+generator = np.random.default_rng(int(os.environ.get("JOB_ID", 0)))
+initial = generator.standard_normal(1000, "f")
+with pullpush.ArrayWorker({"weight": np.load(path) if os.path.exists(path) else initial}) as worker:
+    while current := worker.begin_round():
+        if current.number == 2 and os.environ.get("BLOCK"):
+            time.sleep(600)
+        weight = worker.tensors["weight"]
+        weight += 0.5 * generator.standard_normal(1000, "f")
+        np.save(path, weight)
+        if current.number == 3:
+            pass
+        worker.finish_round(1, 1.0)
 """
 RUN_ARGUMENTS = ["run", "--workers", 1, "--rounds", 3, "--local-steps", 1, "--no-etcd", "--json", SCRIPT[0], "train.py"]
 
@@ -140,10 +160,52 @@ def test_failure_stands_until_a_later_round_commits(tmp_path, monkeypatch):
             assert client.get_failure() is None
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-3: after round 1, an edit of an imported module is not detected")
 def test_trained_run_refuses_other_initial_values_from_an_imported_module(tmp_path):
     write_script(tmp_path, value='__import__("weights").VALUE', failing_round=2)
     (tmp_path / "weights.py").write_text("VALUE = 0")
     run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
     (tmp_path / "weights.py").write_text("VALUE = 7.0")
     assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+    (next(tmp_path.glob("runs/*")) / "initial.safetensors").unlink()  # as the message advises
+    write_script(tmp_path, value='__import__("weights").VALUE')
+    assert "after round 1" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
+
+
+@pytest.mark.parametrize("is_mount_point", [False, True])
+def test_run_whose_data_directory_is_not_mounted_is_refused(tmp_path, is_mount_point):
+    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT)
+    with start_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=os.environ | {"BLOCK": "1"}) as launcher:
+        directory = wait_until(lambda: next(tmp_path.glob("runs/*/launch.json"), None)).parent
+        wait_until(lambda: json.loads((directory / "launch.json").read_text())["has_trained"])
+        launcher.send_signal(signal.SIGTERM)
+        assert launcher.wait() == 143
+    (directory / "data").rename(tmp_path / "unmounted")
+    if is_mount_point:
+        (directory / "data").mkdir()
+    assert "mount or restore" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+    (tmp_path / "unmounted").replace(directory / "data")
+    assert "Resuming the run" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
+
+
+def test_script_that_loads_its_checkpoint_resumes_after_an_edit(tmp_path):
+    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT.replace("pass", "raise pullpush.ConfigError('a bug')"))
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT)
+    checkpoint = np.load(tmp_path / "checkpoint.npy")
+    # Unrelated values are within the distance of four of this run's steps too.
+    np.save(tmp_path / "checkpoint.npy", checkpoint[::-1])
+    assert "no checkpoint of it" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+    np.save(tmp_path / "checkpoint.npy", checkpoint)
+    assert "after round 2" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
+
+
+def test_unedited_script_resumes_with_another_seed_but_not_with_other_weights(tmp_path):
+    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("0.5 *", "0.001 *")
+    (tmp_path / "train.py").write_text(script.replace("pass", "raise pullpush.ConfigError('a bug')"))
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    environment = os.environ | {"JOB_ID": "1"}
+    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=environment, expected_code=2).stderr
+    initial = load_model(next(tmp_path.glob("runs/*/initial.safetensors")))[0]["weight"]
+    for weights in (initial + 0.1 * initial[::-1], 2 * initial[::-1]):  # fine-tuned, and unrelated
+        np.save(tmp_path / "checkpoint.npy", weights)
+        assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr

@@ -13,6 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import sync_directory
 from pullpush.inspection.console import print_message
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES
+from pullpush.launcher.local.model_similarity import is_checkpoint_of_run, is_resampled
 from pullpush.protocol.layout import Array
 from pullpush.storage.model_file import load_model
 
@@ -41,23 +42,35 @@ def restart_untrained_run(config: Config, write_initial_model: ModelWriter) -> N
     )
 
 
-def check_initial_values(config: Config, write_initial_model: ModelWriter) -> None:
-    """Raises ConfigError if the script now gives a tensor other fixed initial values. Random ones may differ."""
+def find_changed_tensors(config: Config, write_initial_model: ModelWriter) -> dict[str, Array]:
+    """Returns the tensors to which the script now gives other fixed initial values. Unseeded ones are left out."""
 
-    def find_changed_tensors() -> dict[str, Array]:
+    def capture_differences() -> dict[str, Array]:
         with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
             tensors = load_model(_write_model_to(config, write_initial_model, directory))[0]
         return {name: array for name, array in tensors.items() if not np.array_equal(array, stored.get(name, array))}
 
     stored = load_model(config.initial_model_path)[0]
-    if not (changed := find_changed_tensors()):
+    first = capture_differences()
+    second = capture_differences() if first else {}
+    return {name: array for name, array in second.items() if name in first and np.array_equal(array, first[name])}
+
+
+def check_initial_values(config: Config, write_initial_model: ModelWriter, *, is_edited: bool) -> None:
+    """Raises ConfigError if the script's initial values have changed, unless they are a checkpoint of this run.
+
+    Unless `is_edited`, another seed is accepted too, since a script may derive it from a job id or the date.
+    """
+    if not (changed := find_changed_tensors(config, write_initial_model)):
         return
-    for name, array in find_changed_tensors().items():
-        if name in changed and np.array_equal(array, changed[name]):
-            raise ConfigError(
-                f"the edited script gives {name!r} other initial values than this run started from, and a resumed run "
-                "would ignore them; undo that edit to resume, or choose another --output-directory for a new run"
-            )
+    if not is_edited and is_resampled(changed, load_model(config.initial_model_path)[0]):
+        return
+    if not is_checkpoint_of_run(config, changed):
+        raise ConfigError(
+            f"the script now gives {next(iter(changed))!r} other initial values than this run started from, and they "
+            "are no checkpoint of it; choose another --output-directory for a new run from them, or undo that change "
+            f"to resume. To resume and ignore them, delete {config.initial_model_path}"
+        )
 
 
 def _write_model_to(config: Config, write_initial_model: ModelWriter, directory: str) -> Path:

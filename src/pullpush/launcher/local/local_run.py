@@ -16,7 +16,12 @@ from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, Unavail
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
-from pullpush.launcher.local.initial_model_changes import ModelWriter, check_initial_values, restart_untrained_run
+from pullpush.launcher.local.initial_model_changes import (
+    ModelWriter,
+    check_initial_values,
+    find_changed_tensors,
+    restart_untrained_run,
+)
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
 from pullpush.launcher.local.local_cluster import LocalCluster, has_stored_final_round, list_replica_stores
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
@@ -24,6 +29,8 @@ from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
+from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import ReplicaSets, find_newest_record
 from pullpush.storage.failure_file import FAILURE_FILE_NAME, OVERDUE_REASON, read_failure_file, remove_failure_file
 
 _LOCK_FILE_NAME = "launch.lock"
@@ -54,6 +61,7 @@ class LocalRun:
             record = LaunchRecord.load(directory)
             if record and (directory / CLUSTER_FILE_NAME).exists():
                 config = Config.load(directory / CLUSTER_FILE_NAME)
+                _check_rounds_are_present(config, record)
                 if config.resolve_path(config.run.data_directory).exists():
                     record.check_options(directory, options.fixed_options)
                     with LocalCluster.resume(update_config(config, options, record)) as cluster:
@@ -144,10 +152,12 @@ class LocalRun:
                 if monitor.poll():
                     servers.reset_failure_counts()
                     workers.reset_failure_counts()
+                if monitor.head and monitor.head.round > 0 and not self._record.has_trained:
+                    self._save_record(has_trained=True)
                 self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
                 servers.poll()
                 workers.poll()
-                self._check_servers(servers)
+                self._check_servers(servers, monitor.head)
                 if processes and not monitor.is_final:
                     self._check_workers(workers, len(processes))
             if monitor.is_final:
@@ -162,13 +172,20 @@ class LocalRun:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
 
-    def _check_servers(self, servers: Supervisor) -> None:
+    def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
+        """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
         crash_loops = servers.get_crash_loops()
-        for role in {self.config.servers[name].role for name in crash_loops}:
-            names = [server.name for server in self.config.get_servers(role)]
-            failures = [crash_loops[name] for name in names if name in crash_loops]
-            if len(names) - len(failures) < self.config.get_required_count(role):
-                raise create_crash_loop_error(failures)
+        started = self.cluster.config  # An edit of the file starts and stops no process.
+        for role in {started.servers[name].role for name in crash_loops}:
+            names = {server.name for server in started.get_servers(role)}
+            if role == "replica":
+                replica_sets = ReplicaSets.from_record(head or _find_stored_record(started), started)
+                # A replica that a later edit added runs outside this launcher.
+                has_enough = replica_sets.has_majority(replica_sets.names - crash_loops.keys())
+            else:
+                has_enough = len(names - crash_loops.keys()) >= started.get_required_count(role)
+            if not has_enough:
+                raise create_crash_loop_error([crash_loops[name] for name in sorted(names & crash_loops.keys())])
 
     def _check_workers(self, workers: Supervisor, process_count: int) -> None:
         crash_loops = workers.get_crash_loops()
@@ -193,18 +210,37 @@ def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: Mod
         raise ConfigError(f"this run started from an earlier version of {warm_start}; {_NEW_RUN_ADVICE}")
     if changed_paths and has_stored_final_round(config):
         raise ConfigError(f"this run finished with an earlier version of {changed_paths[0]}; {_NEW_RUN_ADVICE}")
-    if warm_start or not config.initial_model_path.exists():
+    is_script_model = "command" in record.options and not warm_start
+    if not is_script_model or not config.initial_model_path.exists() or has_stored_final_round(config):
         return
-    # After a failure, the correction may be in an imported module, which has no hash.
+    # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
     has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
-    if _find_last_round(config) <= 0 and (changed_paths or has_failed):
+    if _find_last_round(config) > 0:
+        check_initial_values(config, write_initial_model, is_edited=bool(changed_paths))
+    elif changed_paths or has_failed or find_changed_tensors(config, write_initial_model):
         restart_untrained_run(config, write_initial_model)
-    elif changed_paths:
-        check_initial_values(config, write_initial_model)
+
+
+def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
+    """Raises ConfigError if the run's rounds are out of reach, as on a disk that is not mounted."""
+    directory = config.resolve_path(config.run.data_directory)
+    if directory.exists():
+        is_missing = record.has_trained and _find_last_round(config) < 0
+    else:  # Earlier releases did not record `has_trained`.
+        is_missing = record.has_trained or directory.is_symlink() or config.run.data_directory != "data"
+    if is_missing:
+        raise ConfigError(
+            f"{config.path.parent} has no run to resume, since its rounds are not in {directory}; mount or restore "
+            f"that directory to resume the run; {_NEW_RUN_ADVICE}"
+        )
 
 
 def _find_last_round(config: Config) -> int:
     return max(store.find_last_round() for store in list_replica_stores(config))
+
+
+def _find_stored_record(config: Config) -> Record | None:
+    return find_newest_record(store.find_record(store.find_last_round()) for store in list_replica_stores(config))
 
 
 def _check_unused(directory: Path, has_failed_start: bool) -> None:
