@@ -19,13 +19,14 @@ from pathlib import Path
 
 import typer
 
-from harness.faults.catalog import HOSTILE_PREFIX, KINDS
+from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster, StallError, set_benchmark_environment
 from harness.faults.cluster_processes import SITES
 from harness.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
 from harness.faults.history import Answered, Crashed, Fault
 from harness.faults.injector import OVERLAP_PREFIX, inject_fault, inject_overlapping_faults
+from harness.faults.marks import COORDINATE_WISE_RULES
 from harness.faults.network import NAMESPACE_COMMAND, Network
 from harness.faults.round_times import format_distributions, get_added_seconds
 
@@ -46,11 +47,13 @@ def _choose_group(generator, first_name, names):
     return [first_name, *generator.sample(group[1:], 3)]
 
 
-def plan_faults(seed, pattern, overlap_probability, fault_count):
+def plan_faults(seed, pattern, overlap_probability, fault_count, rule):
     """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
     generator = random.Random(seed)
     hostile_names = [] if pattern else [name for name in KINDS if name.startswith(HOSTILE_PREFIX)]
     names = [name for name in KINDS if re.search(pattern, name) and name not in hostile_names]
+    if rule in COORDINATE_WISE_RULES:  # They filter no worker, so the quorum holds.
+        names = [name for name in names if name != "scaled updates at the quorum"]
     random.Random(0).shuffle(names)
     groups = []
     index = seed * (fault_count // 2)
@@ -71,7 +74,8 @@ def run_seed(directory, seed, plan, **cluster_options):
     """Writes result.json. The directory keeps the logs and histories, and the disks only if there was a violation."""
     generator = random.Random(seed)
     network = Network(SITES)
-    with FaultCluster(directory, network=network, **cluster_options) as cluster:
+    spare_worker_count = len(SITES) * sum(group.count(ADDED_WORKERS) for group in plan)
+    with FaultCluster(directory, network=network, spare_worker_count=spare_worker_count, **cluster_options) as cluster:
         group = ["start"]
         try:
             cluster.start_all()
@@ -101,8 +105,8 @@ def run_seed(directory, seed, plan, **cluster_options):
         "added": [(fault.kind, seconds) for fault, seconds in get_added_seconds(evidence)],
     }
     if not result["violations"]:
-        shutil.rmtree(directory / "data")
-        shutil.rmtree(directory / "backups", ignore_errors=True)
+        for name in ("data", "backups", "diverged"):
+            shutil.rmtree(directory / name, ignore_errors=True)
     (directory / "result.json").write_text(json.dumps(result))
 
 
@@ -132,15 +136,19 @@ def main(
     replica_count: int = typer.Option(3, help="Also the number of etcd members."),
     aggregator_count: int = 4,
     unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the shard cap applies."),
+    rule: str = "spectral",
+    default_settings: bool = typer.Option(False, help="The default outer step and drift gain, not a large run's."),
+    local_steps: int = typer.Option(10, help="The default settings have an outer momentum from 21 on."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
     if seed is not None:
-        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed)
+        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed, rule)
         directory = output_directory.absolute() / f"seed-{seed}"
-        server_counts = {"replica_count": replica_count, "aggregator_count": aggregator_count}
+        options = {"replica_count": replica_count, "aggregator_count": aggregator_count, "rule": rule}
+        options |= {"use_default_settings": default_settings, "local_steps": local_steps}
         sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()
-        return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **server_counts)
+        return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **options)
     set_benchmark_environment()
     output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(job_count) as pool:

@@ -15,7 +15,7 @@ INTERRUPTION_TIMEOUT_SECONDS = 5.0
 def verify_archive(cluster, expected_round, *, is_complete):
     """Records what `verify` says of the archive, and what it holds. `is_complete` means that `archive` returned."""
     directory = cluster.config.resolve_path("archive")
-    summary = summarize_disk(directory, cluster.config.worker_count)
+    summary = summarize_disk(directory, cluster.max_worker_count)
     replayed_rounds = {stored.round for stored in summary.rounds if stored.replayed_hash}
     defects = [f"round {number}" for number in range(expected_round + 1) if number not in replayed_rounds]
     event = ArchiveVerified(defects=[*summary.damaged_files, *defects][:5], is_complete=is_complete)

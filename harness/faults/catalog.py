@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import psutil
 
-from harness.faults import archives, cluster_files, lost_state
+from harness.faults import archives, cluster_files, interventions, lost_state
 from harness.faults.cluster_processes import SITES
 from harness.faults.disk import damage_file
 from harness.faults.hostile import BEHAVIORS, HostileWorker
@@ -35,6 +35,7 @@ class FaultKind:
 
 KINDS: dict[str, FaultKind] = {}
 HOSTILE_PREFIX = "hostile workers: "
+ADDED_WORKERS = "added workers"
 SCALED_UPDATE_FACTOR = -1000.0
 
 
@@ -221,8 +222,8 @@ def _orphan_record(cluster, generator):
     cluster.resume_run()
     cluster.wait_for_rounds(generator.randint(1, 3))
     cluster.start(holder, *lost)
+    cluster.defer_emptying(holder)
     yield holder
-    cluster.empty_diverged_replica(holder)
 
 
 def _fail_etcd_writes(cluster, generator):
@@ -373,6 +374,24 @@ _register_kind(
     needs_backup=True,
 )
 _register_kind("old log and old replica", lost_state.roll_back_log_and_disk, lost_copy_count=1, needs_backup=True)
+_register_kind(
+    "unconfirmed record lost", lost_state.lose_unconfirmed_record, blocks="other", lost_copy_count=1, can_overlap=False
+)
+_register_kind(
+    "resume without the newest rounds",
+    interventions.give_up_rounds,
+    blocks="other",
+    lost_copy_count=2,
+    can_overlap=False,
+)
+for _state in ("paused", "killed"):
+    _register_kind(
+        f"reset-etcd with {_state} members",
+        interventions.reset_log_without_other_members,
+        _state,
+        blocks="other",
+        can_overlap=False,
+    )
 _register_kind("leader behind its replicas", lost_state.resume_leader_behind_replicas, can_overlap=False)
 for _role in cluster_files.ROLES:
     for _defect in ("stale", "truncated", "lower quorum", "one replica"):
@@ -383,7 +402,8 @@ for _role in cluster_files.ROLES:
         )
 _register_kind("changed quorum", cluster_files.change_quorum)
 for _change in ("added", "removed", "replaced"):
-    _register_kind(f"{_change} replicas", cluster_files.change_replicas, _change, can_overlap=False)
+    _register_kind(f"{_change} replicas", cluster_files.change_replicas, _change, resource="replica set")
+_register_kind(ADDED_WORKERS, cluster_files.add_workers)
 _register_kind("interrupted archive", archives.interrupt_archive, resource="archive")
 _register_kind("damaged archive", archives.damage_archive, resource="archive")
 for _behavior in BEHAVIORS:

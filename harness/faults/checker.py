@@ -1,13 +1,17 @@
 """One check per promise, on a recorded history and the replicas' disks. Each yields its violations as sentences."""
 
 import bisect
+import functools
 import itertools
 import math
 import re
 import statistics
 from collections import Counter, defaultdict
 
+from msgspec.structs import replace
+
 from harness.faults import marks
+from harness.faults.coordinate_wise import match_updates
 from harness.faults.history import (
     Answered,
     ArchiveVerified,
@@ -17,6 +21,7 @@ from harness.faults.history import (
     Finished,
     Membership,
     Observed,
+    Resumed,
     Revoked,
     Sent,
     StatusRead,
@@ -30,20 +35,30 @@ WEIGHT_TOLERANCE = 0.03
 RELOAD_DELAY_SECONDS = 10.0
 """How long before a round opens a replica may have had the cluster file whose membership that round adopts."""
 _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica", "currency": "replica"}
+_FORK_ERROR = re.compile(r"\.IntegrityError: |^worker-\d+ exited with code 1$")
 
 
 class Evidence:
-    """A history and the disks, indexed for the checks. `clock_error_seconds` bounds how far the clocks disagree."""
+    """A history and the disks, indexed for the checks. `clock_error_seconds` bounds how far the clocks disagree.
+
+    The rounds that `resume` gave up, and the events about them, are in `branches` only.
+    """
 
     def __init__(self, config, events, disks, clock_error_seconds=0.0):
         self.config = config
-        self.disks = disks
         self.clock_error_seconds = clock_error_seconds
+        self.branches = []
+        """For each Resumed event: that, the events about the rounds that it gave up, and the Evidence before it."""
+        events = sorted(events, key=lambda event: event.time)
+        disks_by_name = {disk.replica: disk for disk in disks}
+        for resumed in [event for event in events if isinstance(event, Resumed)]:
+            events = self._separate_branch(resumed, events, disks_by_name.pop(resumed.diverged_disk))
+        self.disks = list(disks_by_name.values())
         self.events = defaultdict(list)
-        for event in sorted(events, key=lambda event: event.time):
+        for event in events:
             self.events[type(event)].append(event)
         self.copies = defaultdict(list)
-        for stored in itertools.chain.from_iterable(disk.rounds for disk in disks):
+        for stored in itertools.chain.from_iterable(disk.rounds for disk in self.disks):
             self.copies[stored.round].append(stored)
         self.stored = {
             number: max(copies, key=lambda stored: stored.replayed_hash is not None)
@@ -52,6 +67,43 @@ class Evidence:
         self.first_observed = {event.round: event for event in reversed(self.events[Observed])}
         self.first_sent_at = {event.round: event.time for event in reversed(self.events[Sent])}
         self.head_round = max(self.first_observed, default=-1)
+        self._identify_coordinate_wise_updates()
+
+    def _separate_branch(self, resumed, events, diverged_disk):
+        """Appends to `branches`, and returns `events` without those about the rounds that `resumed` gave up."""
+        rounds = [stored for stored in diverged_disk.rounds if stored.round > resumed.round]
+        attempts = {stored.attempt for stored in rounds}
+        models = {(stored.round, stored.model_hash) for stored in rounds}
+
+        def is_given_up(event):
+            if isinstance(event, Observed) and event.source == "model":
+                return (event.round, event.model_hash) in models
+            return getattr(event, "attempt", None) in attempts
+
+        given_up = list(filter(is_given_up, events))
+        remaining = list(itertools.filterfalse(is_given_up, events))
+        earlier = [event for event in remaining if event.time < resumed.requested_at and not isinstance(event, Resumed)]
+        branch = Evidence(self.config, earlier + given_up, [diverged_disk], self.clock_error_seconds)
+        self.branches.append((resumed, given_up, branch))
+        return remaining
+
+    def _identify_coordinate_wise_updates(self):
+        """Sets the marks of each round that has samples."""
+        included = {(event.round, event.worker): event.mark for event in self.events[Answered] if event.is_included}
+        sent = defaultdict(list)
+        for event in self.events[Sent]:
+            if included.get((event.round, event.worker), event.mark) == event.mark:
+                sent[event.round, event.worker].append(event)
+        for number, stored in self.stored.items():
+            if stored.samples:
+                candidates = [sent[number, worker] for worker in stored.contributors]
+                self.stored[number] = replace(stored, marks=match_updates(self.config.algorithm, stored, candidates))
+
+    def get_drift_gain(self):
+        """Returns the cluster file's value, or for "auto" the one that round 0 stores."""
+        if self.config.algorithm.drift_gain != "auto":
+            return self.config.algorithm.drift_gain
+        return next(disk.settings["algorithm.drift_gain"] for disk in self.disks if disk.settings)
 
     def get_replica_sets(self, round_number):
         """Returns the sets of which a majority must store a round, by the newest stored record up to it."""
@@ -145,13 +197,15 @@ def check_order(evidence):
 
 def check_quorum(evidence):
     """P3: each aggregate holds at least Q updates that were sent from its parent, and no trace of any other."""
-    # A median removes the marks; check_average still applies.
-    if evidence.config.algorithm.rule in ("median", "trimmed_mean"):
-        return
     sent = {(event.worker, event.mark): event for event in evidence.events[Sent]}
     for number, stored in evidence.stored.items():
         if number == 0:
             continue
+        if stored.samples and not stored.marks:
+            yield f"round {number} does not combine the updates that {stored.contributors} sent for it"
+            continue
+        if max(stored.marks, default=0) >= stored.membership.worker_count:
+            yield f"round {number} has {stored.membership.worker_count} workers, but an update of {max(stored.marks)}"
         if len(stored.marks) < stored.membership.quorum:
             yield f"round {number} contains {len(stored.marks)} updates, fewer than Q = {stored.membership.quorum}"
         for worker in set(stored.marks) ^ set(stored.contributors):
@@ -177,7 +231,7 @@ def check_quorum(evidence):
 def check_average(evidence):
     """P3: every value of an aggregate is its contributors' average, weighted by recorded trust and capped size."""
     sent_marks = defaultdict(set)
-    nominal_weights = compute_nominal_weights(evidence.config)
+    get_nominal_weights = functools.cache(functools.partial(compute_nominal_weights, evidence.config))
     for event in evidence.events[Sent]:
         sent_marks[event.round, event.worker].add(event.mark)
     for number, stored in evidence.stored.items():
@@ -185,7 +239,8 @@ def check_average(evidence):
             continue
         if not _is_within_tolerance(average.shared_range, 1.0):
             yield f"round {number} holds {average.shared_range} times the values that all workers sent"
-        weights = {worker: trust * nominal_weights[worker] for worker, trust in stored.trusts.items()}
+        nominal_weights = dict(enumerate(get_nominal_weights(stored.membership.worker_count)))
+        weights = {worker: trust * nominal_weights.get(worker, 0) for worker, trust in stored.trusts.items()}
         for worker, weight_range in average.weight_ranges.items():
             expected = weights.get(worker, 0) / sum(weights.values())
             if not _is_within_tolerance(weight_range, expected):
@@ -214,15 +269,15 @@ def check_refused_work(evidence):
 
 def check_drift_gain(evidence):
     """An included worker scales its drift gain by its nominal weight over its share of the data."""
-    gain_factors = compute_gain_factors(evidence.config)
+    get_gain_factors = functools.cache(functools.partial(compute_gain_factors, evidence.config))
     for event in evidence.events[Answered]:
         stored = evidence.stored.get(event.round)
-        if event.correction_step is None or stored is None:
+        if event.correction_step is None or stored is None or event.worker >= stored.membership.worker_count:
             continue
         # The aggregate holds `weight` times the worker's mark, so u - d is (weight - 1) d there.
         weight = stored.average.weight_ranges.get(event.worker, [0])[0]
-        factor = event.correction_step / (evidence.config.algorithm.drift_gain * (weight - 1))
-        expected = gain_factors[event.worker]
+        factor = event.correction_step / (evidence.get_drift_gain() * (weight - 1))
+        expected = get_gain_factors(stored.membership.worker_count)[event.worker]
         if not math.isclose(factor, expected, rel_tol=WEIGHT_TOLERANCE):
             yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 
@@ -235,6 +290,25 @@ def check_revocation(evidence):
         is_mixed_in = stored and event.mark in stored.marks.get(event.worker, [])
         if is_mixed_in and event.time > revoked_at.get(event.worker, math.inf):
             yield f"round {event.round} contains an update that worker {event.worker} sent after its revocation"
+
+
+def check_resumption(evidence):
+    """`resume` gives up only rounds that no answering replica holds. They stay on their disk, and are not served."""
+    for resumed, given_up, branch in evidence.branches:
+        prefix = f"resume from round {resumed.round}: "
+        if resumed.round < resumed.stored_round:
+            yield f"{prefix}a replica that answered had round {resumed.stored_round}"
+        for number in range(resumed.round + 1, branch.head_round + 1):
+            stored = branch.stored.get(number)
+            if stored is None or stored.replayed_hash != stored.model_hash:
+                yield f"{prefix}round {number} is not intact in {resumed.diverged_disk}"
+        for event in given_up:
+            is_head_read = isinstance(event, Observed) and event.source in ("head", "new client")
+            is_late = event.requested_at > resumed.time if is_head_read else event.time > resumed.rejoined_at
+            if is_late and getattr(event, "source", None) != "model":  # The new history may repeat a model's bytes.
+                yield f"{prefix}{event.actor} was given the old round {event.round} at {event.time:.3f}"
+        for check in (check_order, check_quorum, check_average):
+            yield from (f"before the {prefix}{message}" for message in check(branch))
 
 
 def check_membership(evidence):
@@ -328,8 +402,16 @@ def check_pause(evidence):
 
 def check_liveness(evidence):
     """No worker, reader or server failed by itself, and the run never stalled."""
-    for (actor, error), count in Counter((crash.actor, crash.error) for crash in evidence.events[Crashed]).items():
+    crashes = [crash for crash in evidence.events[Crashed] if not _is_caused_by_resumption(evidence, crash)]
+    for (actor, error), count in Counter((crash.actor, crash.error) for crash in crashes).items():
         yield f"{actor}, {count} times: {error}"
+
+
+def _is_caused_by_resumption(evidence, crash):
+    """A worker or a client that has seen a round which `resume` gives up must raise IntegrityError."""
+    return _FORK_ERROR.search(crash.error) and any(
+        resumed.requested_at < crash.time < resumed.rejoined_at for resumed, _, _ in evidence.branches
+    )
 
 
 def check_coverage(evidence):
@@ -349,6 +431,7 @@ CHECKS = (
     check_refused_work,
     check_drift_gain,
     check_revocation,
+    check_resumption,
     check_membership,
     check_archives,
     check_pause,

@@ -1,5 +1,6 @@
 """A recorded cluster that a test can break, and the conditions that it can wait for."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -12,7 +13,7 @@ from harness.faults.checker import Evidence
 from harness.faults.cluster_processes import ClusterProcesses, copy_disk
 from harness.faults.disk import summarize_disk
 from harness.faults.history import Answered, Crashed, HistoryReader, Observed, StatusRead
-from pullpush import Client
+from pullpush import Client, ConfigError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 
 UNEQUAL_SHARD_SIZES = (2, 1, 12, 1, 12, 2, 12, 1, 40, 12, 1, 2)
@@ -40,6 +41,7 @@ class FaultCluster(ClusterProcesses):
         self.events = []
         self.head_round = -1
         self.status = None
+        self.held_fault_count = 0
         self._history = HistoryReader(self.config.resolve_path("history"))
         self._deferred_steps = []
 
@@ -67,27 +69,49 @@ class FaultCluster(ClusterProcesses):
         self.start(*names)
 
     def resume_run(self):
-        """Does what `pullpush resume` does, with the round that the replicas ask the operator to name."""
+        """Does what `pullpush resume` does, with the round that the replicas ask the operator to name. Returns that."""
         with Client(self.config.path) as client:
 
             def list_loaded_statuses():
                 statuses = [status for status in client.get_replica_statuses().values() if status and status.is_loaded]
                 return len(statuses) >= self.config.replica_majority and statuses
 
-            statuses = self.wait_until(list_loaded_statuses, "a majority of replicas have read their disks")
-            client.resume(max(0, *(status.head_round for status in statuses)))
+            named_round = None
+            while True:
+                statuses = self.wait_until(list_loaded_statuses, "a majority of replicas have read their disks")
+                previous_round, named_round = named_round, max(0, *(status.head_round for status in statuses))
+                try:
+                    client.resume(named_round)
+                    return named_round
+                except ConfigError:  # A replica that was still reading its disk may have a later round.
+                    if named_round == previous_round:
+                        raise
+
+    def wait_for_replica_status(self, name, predicate, description):
+        """Returns a status for which `predicate` holds. The operator's file need not list the replica."""
+        is_listed = name in self.config.servers
+        with Client(self.config.path if is_listed else self.get_cluster_file(name)) as client:
+
+            def find_status():
+                status = client.get_replica_statuses()[name]
+                return status and predicate(status) and status
+
+            return self.wait_until(find_status, f"{name} {description}")
+
+    def wait_for_divergence(self, name):
+        self.wait_for_replica_status(name, lambda status: status.is_diverged, "has diverged")
 
     def empty_diverged_replica(self, name):
         """Does what a replica with given-up rounds tells the operator to do."""
-        with Client(self.config.path) as client:
-
-            def is_diverged():
-                status = client.get_replica_statuses()[name]
-                return status and status.is_diverged
-
-            self.wait_until(is_diverged, f"{name} has diverged")
+        self.wait_for_divergence(name)
         self.remove_disk(name)
         self.start(name)
+
+    def defer_emptying(self, name):
+        """Defers `empty_diverged_replica`, which is needless if another fault takes that replica's disk meanwhile."""
+        marker = self.config.get_data_directory(name) / "test-marker"
+        marker.touch()
+        self.defer(lambda: marker.exists() and self.empty_diverged_replica(name))
 
     def stop_at_point(self, prefix, point):
         """Returns the first process named `prefix`* to pause itself at a point of instruments.POINTS.
@@ -225,7 +249,16 @@ class FaultCluster(ClusterProcesses):
 
     def wait_for_etcd(self):
         gateway = EtcdGateway(self.config)
-        self.wait_until(lambda: all(map(gateway.is_voting, self.config.get_servers("etcd"))), "every etcd member votes")
+        members = self.config.get_servers("etcd")
+
+        def is_one_cluster():
+            with contextlib.suppress(UnavailableError):
+                if all(map(gateway.is_voting, members)):
+                    headers = [gateway.call(member, "maintenance/status", {})["header"] for member in members]
+                    return len({header["cluster_id"] for header in headers}) <= 1
+            return False
+
+        self.wait_until(is_one_cluster, "every etcd member votes in the same cluster")
 
     def wait_for_repairs(self):
         for path, content in self.damaged_files.items():
@@ -253,6 +286,7 @@ class FaultCluster(ClusterProcesses):
             if match := _MASKED_ERROR.search(path.read_text(errors="replace")):
                 self.recorder.record(Crashed(error=f"{path.name}: {match[0]}"))
         self.poll()
-        directories = map(self.config.get_data_directory, self.get_names("replica"))
-        disks = [summarize_disk(directory, self.config.worker_count) for directory in directories]
+        directories = [*map(self.config.get_data_directory, self.get_names("replica"))]
+        directories += self.config.resolve_path("diverged").glob("*")
+        disks = [summarize_disk(directory, self.max_worker_count) for directory in directories]
         return Evidence(self.config, self.events, disks)

@@ -4,6 +4,8 @@ import time
 
 from msgspec.structs import replace
 
+from harness.faults.cluster_processes import SITES
+from harness.faults.history import Membership
 from pullpush import Client, UnavailableError
 
 ROLES = ("coordinator", "aggregator", "replica", "reader")
@@ -68,6 +70,24 @@ def change_quorum(cluster, generator):
     cluster.defer(wait_for_membership, cluster)
 
 
+def _await_change_at_random(cluster, generator):
+    """Lets the commit of a change race with the next steps in three cases of ten. Other faults may prevent it."""
+    if generator.random() < 0.7:
+        if cluster.held_fault_count:
+            time.sleep(RELOAD_SECONDS)
+        else:
+            wait_for_membership(cluster)
+
+
+def add_workers(cluster, generator):
+    """Each site gets one more worker for the rest of the run."""
+    names = cluster.add_workers([generator.choice([1, 12, 40]) for _ in SITES])
+    cluster.defer(wait_for_membership, cluster)
+    _await_change_at_random(cluster, generator)
+    cluster.start(*names)
+    yield " ".join(names)
+
+
 def change_replicas(change, cluster, generator):
     """Replicas are "added" or "removed" until the fault heals, or one is "replaced". One process misses the change."""
     original = cluster.config.document
@@ -81,9 +101,8 @@ def change_replicas(change, cluster, generator):
         servers = tuple(cluster.create_replica(spec.site) if spec == target else spec for spec in original.servers)
     cluster.defer(_complete_replica_change, cluster)
     _save_servers(cluster, servers)
-    cluster.start(*cluster.get_names("replica"))
-    if generator.random() < 0.7:  # Otherwise the commit of the change races with the faults that follow.
-        wait_for_membership(cluster)
+    cluster.start(*(server.name for server in servers if server not in original.servers))
+    _await_change_at_random(cluster, generator)
     cluster.give_cluster_file(original, stale_name)
     yield f"{change} near {target.name}, unknown to {stale_name}"
     cluster.restore_cluster_file(stale_name)
@@ -100,13 +119,12 @@ def _has_membership(client, config):
         head = client.get_head()
     except UnavailableError:
         return False
-    replicas = sorted(server.name for server in config.get_servers("replica"))
-    is_equal = list(head.membership.replicas) == replicas and head.membership.quorum == config.quorum
-    return is_equal and not head.previous_replicas
+    committed = Membership(head.membership.worker_count, head.membership.quorum, head.membership.replicas)
+    return committed == Membership.from_config(config) and not head.previous_replicas
 
 
 def wait_for_membership(cluster):
-    """Returns once the head has the quorum and the replicas of the operator's file, and so had its parent."""
+    """Returns once the head has the membership of the operator's file, and so had its parent."""
     with Client(cluster.config.path, timeout_seconds=0) as client:
         cluster.wait_until(lambda: _has_membership(client, cluster.config), "the head has the file's membership")
 

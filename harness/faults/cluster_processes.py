@@ -11,6 +11,7 @@ import psutil
 
 from harness.clusters import LARGE_RUN_SETTINGS
 from harness.faults import marks
+from harness.faults.disk import read_last_position
 from harness.faults.forked import ForkedProcess, Launch
 from harness.faults.history import (
     Configured,
@@ -19,6 +20,7 @@ from harness.faults.history import (
 )
 from harness.faults.instruments import drop_unsynced_writes
 from pullpush import save_model
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
@@ -27,6 +29,8 @@ from pullpush.transport.certificate_authority import create_credentials
 
 SITES = ("a", "b", "c", "d")
 READER_SITES = ("a", "c", "d")
+DEFAULT_SETTINGS_VARIABLE = "PULLPUSH_TEST_DEFAULT_SETTINGS"
+"""If this environment variable is set, every cluster has `use_default_settings`."""
 
 
 def _plan_servers(hosts, ports, use_etcd, aggregator_count, replica_count):
@@ -62,7 +66,8 @@ class ClusterProcesses:
     """Sites a, b and c each have a coordinator, a replica and an etcd member; all four have an aggregator and workers.
 
     Further replicas, etcd members and aggregators continue round-robin over the sites. Without `network`, everything
-    is on loopback. The algorithm has the settings of a large run, and the timeouts have their defaults.
+    is on loopback. The timeouts have their defaults. The algorithm has the settings of a large run, unless
+    `use_default_settings`. The marked model has room for `spare_worker_count` more workers.
     """
 
     def __init__(
@@ -71,6 +76,7 @@ class ClusterProcesses:
         *,
         network=None,
         workers_per_site=3,
+        spare_worker_count=0,
         shard_sizes=(),
         aggregator_count=4,
         replica_count=3,
@@ -80,15 +86,18 @@ class ClusterProcesses:
         is_uniform=False,
         use_etcd=True,
         rule="spectral",
+        use_default_settings=False,
         **run_settings,
     ):
         self._ports = PortReservations()
         self.network = network
         hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
         sizes = {site: shard_sizes[index * workers_per_site :][:workers_per_site] for index, site in enumerate(SITES)}
+        use_default_settings = use_default_settings or DEFAULT_SETTINGS_VARIABLE in os.environ
+        algorithm = AlgorithmSettings() if use_default_settings else LARGE_RUN_SETTINGS
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
-            algorithm=msgspec.structs.replace(LARGE_RUN_SETTINGS, rule=rule),
+            algorithm=msgspec.structs.replace(algorithm, rule=rule),
             servers=_plan_servers(hosts, self._ports, use_etcd, aggregator_count, replica_count),
             workers=tuple(
                 WorkerGroup(host=hosts[site], site=site, count=workers_per_site, shard_sizes=sizes[site] or None)
@@ -100,9 +109,9 @@ class ClusterProcesses:
         config.resolve_path("logs").mkdir(parents=True)
         create_credentials(config, 0)
         document.save(config.path)
-        save_model(
-            config.resolve_path(config.run.initial_model), marks.create_model(config.worker_count, parameter_count)
-        )
+        self.max_worker_count = config.worker_count + spare_worker_count
+        model = marks.create_model(self.max_worker_count, parameter_count, rule=rule)
+        save_model(config.resolve_path(config.run.initial_model), model)
         self.sites = {name: server.site for name, server in config.servers.items()}
         self.sites |= {f"worker-{index}": site for index, site in enumerate(config.worker_sites)}
         self.sites |= {f"reader-{index}": site for index, site in enumerate(READER_SITES)}
@@ -110,7 +119,7 @@ class ClusterProcesses:
         self.committed_config = config
         """The operator's cluster file before any change of the replicas that is under way."""
         self._hosts = hosts
-        self._launch_options = defects, train_seconds, is_uniform
+        self._launch_options = defects, train_seconds, is_uniform, self.max_worker_count
         self._own_documents = {}
         self.processes = {}
         for name, site in self.sites.items():
@@ -123,6 +132,8 @@ class ClusterProcesses:
         self.revoked = set()
         self.damaged_files = {}
         """The original content of each file that a replica has yet to repair."""
+        self.lost_positions = {}
+        """By replica, the newest `read_last_position` of the disks that it has lost."""
         self._started = set()
         self._update_cluster_files()
 
@@ -157,6 +168,7 @@ class ClusterProcesses:
         create_credentials(self.config)
         for name in self.get_names("replica"):
             if name in previous.servers and name not in self.config.servers:
+                self.recorder.record(Configured(replica=name, membership=Membership.from_config(previous)))
                 self._write_cluster_file(name, previous.document)
         self._update_cluster_files(should_save=True)
 
@@ -198,6 +210,22 @@ class ClusterProcesses:
         self.sites[name] = site
         self._create_process(name, site)
         return self.replica_specs[name]
+
+    def add_workers(self, shard_sizes):
+        """Lists one more worker in each site, and returns their names. `shard_sizes` apply if the file has any."""
+        document = self.config.document
+        has_sizes = document.workers[0].shard_sizes is not None
+        groups = [
+            WorkerGroup(host=self._hosts[site], site=site, count=1, shard_sizes=(size,) if has_sizes else None)
+            for site, size in zip(SITES, shard_sizes, strict=True)
+        ]
+        sites = {f"worker-{index}": site for index, site in enumerate(SITES, self.config.worker_count)}
+        assert self.config.worker_count + len(sites) <= self.max_worker_count, "spare_worker_count is too low"
+        self.save_cluster_file(msgspec.structs.replace(document, workers=(*document.workers, *groups)))
+        self.sites |= sites
+        for name, site in sites.items():
+            self._create_process(name, site)
+        return list(sites)
 
     def discard_replica(self, name):
         self.remove_disk(name)
@@ -242,6 +270,7 @@ class ClusterProcesses:
     def remove_disk(self, name):
         self.kill(name)
         if (directory := self.config.get_data_directory(name)).exists():
+            self.lost_positions[name] = max(read_last_position(directory), self.lost_positions.get(name, (0, -1)))
             shutil.rmtree(directory)
 
     def restore_disk(self, name):

@@ -10,6 +10,7 @@ import time
 import msgspec
 
 from pullpush import Client
+from pullpush.algorithm.rules.coordinate_wise import MedianRule
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.aggregator.admission import Admission
@@ -102,6 +103,12 @@ def repeat_site_sum(name):
         return combine(self, number, [*site_segments, site_segments[0]])
 
     ParameterReduction.combine_segment = combine_with_repetition
+
+
+def drop_median_row(name):
+    """The median leaves out one of the contributors that the record lists."""
+    combine = MedianRule.combine_coordinates
+    MedianRule.combine_coordinates = lambda self, rows, byzantine_count: combine(self, rows[1:], byzantine_count)
 
 
 def keep_refused_work(name):

@@ -31,6 +31,8 @@ class StoredRound(Struct, kw_only=True):
     previous_replicas: tuple[str, ...] = ()
     marks: dict[int, list[int]] = {}
     traces: list[tuple[int, int]] = []
+    samples: list[tuple[float, ...]] = []
+    """Under a coordinate-wise rule, which leaves no `marks`."""
     average: Average | None = None
     """None for a model that really trains, whose updates the rule may clip."""
     replayed_hash: str | None = None
@@ -44,6 +46,8 @@ class DiskSummary(Struct):
     damaged_files: list[str]
     wrong_snapshots: list[str]
     """Snapshots with a valid digest whose content differs from the replayed state."""
+    settings: dict = {}
+    """Those of the manifest, in which no value is "auto"."""
 
 
 def read_checked(path):
@@ -157,7 +161,10 @@ class _Replay:
 
 
 def summarize_disk(directory, worker_count):
-    """Verifies every file of a stopped replica, replays its rounds from round 0, and decodes their marks."""
+    """Verifies every file of a stopped replica, replays its rounds from round 0, and decodes their marks.
+
+    `worker_count` is that for which the marked model was created.
+    """
     summary = DiskSummary(directory.name, [], [], [])
     replay = None
     replayed_round = -1
@@ -168,7 +175,9 @@ def summarize_disk(directory, worker_count):
         record = json.loads(text)
         commit = record["commit"]
         number = record["commit"]["round"]
-        replay = _Replay(record["manifest"]) if number == 0 else replay
+        if number == 0:
+            replay = _Replay(record["manifest"])
+            summary.settings = record["manifest"]["settings"]
         if replay is None:
             continue
         prefix = f"{number:08}.{commit['attempt']}"
@@ -189,6 +198,7 @@ def summarize_disk(directory, worker_count):
                 continue
             update = replay.split_tensors(replay.update)
             stored.marks, stored.traces = marks.decode_marks(update, worker_count, number)
+            stored.samples = marks.decode_samples(update)
             if marks.EMBEDDED_NAME not in update:
                 stored.average = marks.measure_average(update, worker_count, number, stored.marks)
         else:

@@ -30,6 +30,7 @@ class Launch:
     defects: tuple
     train_seconds: float
     is_uniform: bool
+    max_worker_count: int
     update_factor: float = 1.0
 
 
@@ -91,7 +92,7 @@ def _run_process(launch, control):
         apply_defect(launch.name)
     history_directory = config.resolve_path("history")
     if role == "worker":
-        options = launch.train_seconds, launch.is_uniform, launch.update_factor
+        options = launch.train_seconds, launch.is_uniform, launch.update_factor, launch.max_worker_count
         workload.run_worker(config, history_directory, int(index), *options)
     elif role == "reader":
         workload.run_reader(config, history_directory, launch.name, READ_INTERVAL_SECONDS)

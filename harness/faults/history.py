@@ -56,6 +56,9 @@ class Sent(Event):
     """Some values of the model from which the worker started."""
     start_hash: str | None = None
     """The hash of that model, if the previous round did not include the worker and it thus has no offset."""
+    attempt: str = ""
+    """That of the worker's newest commit."""
+    update_factor: float = 1.0
 
 
 class Answered(Event):
@@ -71,6 +74,8 @@ class Answered(Event):
     correction_step: float | None = None
     """The drift correction's increment at the peak of the worker's mark, over the update there and the fraction of H
     steps taken. None unless the update was included and its round was still the head."""
+    attempt: str = ""
+    """That of the worker's newest commit."""
 
 
 class Finished(Event):
@@ -83,6 +88,19 @@ class Revoked(Event):
     """`Client.revoke` returned."""
 
     worker: int
+
+
+class Resumed(Event):
+    """`Client.resume` returned. A replica that did not answer held the rounds after `round`."""
+
+    round: int
+    stored_round: int
+    """The newest round on the disks of the replicas that answered."""
+    requested_at: float
+    rejoined_at: float
+    """By then, every worker and reader that had seen a later round was restarted."""
+    diverged_disk: str
+    """The name of a copy of the absent replica's directory, made after it had returned to the resumed run."""
 
 
 class Configured(Event):
@@ -129,7 +147,17 @@ class Fault(Event):
 
 
 _DECODER = msgspec.json.Decoder(
-    Observed | Sent | Answered | Finished | Revoked | Configured | ArchiveVerified | StatusRead | Crashed | Fault
+    Observed
+    | Sent
+    | Answered
+    | Finished
+    | Revoked
+    | Resumed
+    | Configured
+    | ArchiveVerified
+    | StatusRead
+    | Crashed
+    | Fault
 )
 
 

@@ -27,7 +27,9 @@ def _hold_fault(cluster, generator, name, *, is_overlapping):
             if kind.blocks in _OUTAGES and not is_overlapping:
                 fault.outage = kind.blocks
                 fault.started_at = time.time()
+            cluster.held_fault_count += 1
             yield
+            cluster.held_fault_count -= 1
             fault.time = time.time()
     finally:
         cluster.recorder.record(fault)

@@ -1,6 +1,7 @@
-"""Faults in which servers return with less than they had. None loses every copy of a round or a revocation."""
+"""Faults in which servers return with less than they had. None loses every copy of a confirmed round or revocation."""
 
 import itertools
+import math
 import time
 
 from harness.faults.disk import read_last_position, read_revoked
@@ -11,22 +12,38 @@ LAG_SECONDS = 2.0
 """How long the run goes on without the replicas that are to fall behind."""
 
 
-def _get_hosts(cluster):
+def get_hosts(cluster):
     """Returns the replica and the etcd member of each host, by replica, unless that is being added or removed."""
     replicas = [server.name for server in cluster.committed_config.get_servers("replica")]
     hosts = itertools.zip_longest(replicas, cluster.get_names("etcd"))
     return {host[0]: list(filter(None, host)) for host in hosts if host[0] in cluster.config.servers}
 
 
+def _find_confirmable_position(cluster, intact_positions):
+    """Returns the newest position that a majority may have stored. Any other disk counts as holding the newest."""
+    positions = [
+        max(intact_positions[name], cluster.lost_positions.get(name, (0, -1)))
+        if name in intact_positions
+        else (math.inf, math.inf)
+        for name in cluster.get_names("replica")
+    ]
+    return sorted(positions)[-min(cluster.committed_config.replica_majority, cluster.config.replica_majority)]
+
+
 def _list_redundant_replicas(cluster, generator):
-    """Returns, in random order, replicas that can all lose their disks. Every replica must be killed or paused."""
-    directories = {name: cluster.config.get_data_directory(name) for name in _get_hosts(cluster)}
+    """Returns, in random order, replicas that can all lose their disks. Every replica must be killed or paused.
+
+    The disk that remains is the oldest one with every round that may have been confirmed.
+    """
+    directories = {name: cluster.config.get_data_directory(name) for name in get_hosts(cluster)}
     names = generator.sample(list(directories), len(directories))
     positions = {name: read_last_position(directories[name]) for name in names}
     damaged_directories = {path.parents[1] for path in cluster.damaged_files}
-    intact_names = [name for name in names if directories[name] not in damaged_directories]
-    kept_names = {max(intact_names, key=positions.get)}
-    if max(positions.values()) > max(map(positions.get, kept_names)):
+    intact_positions = {name: positions[name] for name in names if directories[name] not in damaged_directories}
+    required_position = min(_find_confirmable_position(cluster, intact_positions), max(positions.values()))
+    sufficient_names = [name for name in intact_positions if positions[name] >= required_position]
+    kept_names = {min(sufficient_names, key=positions.get, default=max(intact_positions, key=positions.get))}
+    if not sufficient_names:
         kept_names.add(max(names, key=positions.get))
     revoked_counts = {name: len(read_revoked(directories[name])) for name in names}
     if max(revoked_counts.values()) > max(map(revoked_counts.get, kept_names)):
@@ -44,7 +61,7 @@ def lose_disks(cluster, disk, *names):
 
 def lose_most_hosts(disk, cluster, generator):
     """All servers stop. A majority of the hosts return with `disk` ("empty" or "old") before the others."""
-    hosts = _get_hosts(cluster)
+    hosts = get_hosts(cluster)
     servers = cluster.get_names("etcd", "replica", "aggregator", "coordinator")
     cluster.kill(*servers)
     lost_replicas = _list_redundant_replicas(cluster, generator)[: len(hosts) // 2 + 1]
@@ -58,7 +75,7 @@ def lose_most_hosts(disk, cluster, generator):
 
 def restore_host_without_other_holders(cluster, generator):
     """A host returns from a snapshot while the other holders of the newest round are away, and the rest lag."""
-    hosts = _get_hosts(cluster)
+    hosts = get_hosts(cluster)
     lagging_replicas = generator.sample(list(hosts), (len(hosts) - 1) // 2)
     lagging = [name for replica in lagging_replicas for name in hosts.pop(replica)]
     cluster.pause(*lagging)
@@ -82,6 +99,21 @@ def roll_back_log_and_disk(cluster, generator):
     lose_disks(cluster, "old", *restored, *members)
     cluster.start(*replicas, *members)
     yield " ".join(restored)
+
+
+def lose_unconfirmed_record(cluster, generator):
+    """The only replica with the newest record loses its disk, as the others and the leader lose their power."""
+    holder = generator.choice(cluster.get_names("replica"))
+    leader = cluster.get_leader()
+    coordinators = cluster.get_names("coordinator")
+    cluster.kill(*set(coordinators) - {leader})
+    cluster.stop_replicas_while_recording(leader, holder)
+    cluster.cut_power(leader, *cluster.get_names("replica"))
+    cluster.remove_disk(holder)
+    if generator.random() < 0.5:
+        lose_disks(cluster, "empty", *cluster.get_names("etcd"))
+    cluster.start(*cluster.get_names("etcd", "replica"), *coordinators)
+    yield holder
 
 
 def resume_leader_behind_replicas(cluster, generator):

@@ -6,6 +6,9 @@ into all other mark blocks. The magnitudes vary, so that quantization leaves a r
 were kept, it would appear in the same block one round later. The rest of each tensor gets the same update from
 every worker, with a random sign per block, so that a misplaced segment shows. One buffer holds the mark too.
 
+A median removes the marks. Under a coordinate-wise rule, each tensor is therefore followed by a block of samples, which
+every worker fills with random integers that its mark seeds. Their median identifies the updates that it was taken over.
+
 A model that really trains carries one such tensor beside its own, scaled down so far that it cannot affect the weights.
 """
 
@@ -15,6 +18,8 @@ from msgspec import Struct
 
 BLOCK_SIZE = 256
 TENSOR_NAMES = [f"layer{index:02}" for index in range(16)]
+SAMPLE_NAMES = [f"{name}.samples" for name in TENSOR_NAMES]
+COORDINATE_WISE_RULES = ("median", "trimmed_mean")
 EMBEDDED_NAME = "marks"
 BUFFER_NAMES = ["round_count", "worker_mark"]
 PHASE_COUNT = 4
@@ -42,11 +47,23 @@ def _get_scales(tensors):
     return {name: scale for name, scale in _SCALES.items() if name in tensors}
 
 
-def create_model(worker_count, parameter_count=0, names=TENSOR_NAMES):
+def create_model(worker_count, parameter_count=0, names=TENSOR_NAMES, rule=None):
     """Returns a model with about `parameter_count` parameters, or as many as the marks need."""
     block_count = max(PHASE_COUNT * worker_count + 1, parameter_count // (len(names) * BLOCK_SIZE))
     tensors = {name: np.zeros((block_count, BLOCK_SIZE), np.float32) for name in names}
+    if rule in COORDINATE_WISE_RULES:
+        tensors |= {name: np.zeros(BLOCK_SIZE, np.float32) for name in SAMPLE_NAMES}
     return tensors | {name: np.zeros(1, np.int64) for name in BUFFER_NAMES}
+
+
+def generate_samples(round_number, mark):
+    """Returns integers that 4 bits encode exactly. The first sets the scale; its alternating sign bounds its sum."""
+    return np.r_[7 * (-1) ** round_number, np.random.default_rng(mark).integers(-6, 7, BLOCK_SIZE - 1)]
+
+
+def decode_samples(aggregate):
+    """Returns the distinct blocks of samples in an aggregate."""
+    return sorted({tuple((aggregate[name] / AMPLITUDE).tolist()) for name in SAMPLE_NAMES if name in aggregate})
 
 
 def _iterate_shared_updates(tensors, worker_count, round_number):
@@ -65,6 +82,8 @@ def add_update(tensors, worker_count, worker, round_number, mark, factor=1.0):
         tensors[name][round_number % PHASE_COUNT * worker_count + worker] += factor * scale * signs * _MAGNITUDES
     for blocks, update in _iterate_shared_updates(tensors, worker_count, round_number):
         blocks += factor * update
+    for name in tensors.keys() & SAMPLE_NAMES:
+        tensors[name] += factor * AMPLITUDE * generate_samples(round_number, mark)
     tensors["round_count"] += 1
     tensors["worker_mark"][:] = mark
 

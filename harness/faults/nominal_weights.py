@@ -18,14 +18,15 @@ def _find_largest_value(predicate, upper_bound):
     return lower_bound
 
 
-def _compute_data_shares(config):
-    return np.divide(config.shard_sizes, sum(config.shard_sizes))
+def _compute_data_shares(config, worker_count):
+    shard_sizes = config.shard_sizes[:worker_count]
+    return np.divide(shard_sizes, sum(shard_sizes))
 
 
-def compute_nominal_weights(config):
-    """Returns each worker's weight in a round in which all contribute with full trust."""
+def compute_nominal_weights(config, worker_count):
+    """Returns the weights of the first `worker_count` workers in a round in which all of them have full trust."""
     settings = config.algorithm
-    shares = _compute_data_shares(config)
+    shares = _compute_data_shares(config, worker_count)
     if settings.rule != "spectral" or settings.byzantine_fraction * len(shares) < 1 - 1e-9:
         return shares
     cap = _find_largest_value(lambda limit: limit <= settings.max_shard_weight * np.minimum(shares, limit).mean(), 1.0)
@@ -35,5 +36,6 @@ def compute_nominal_weights(config):
     return np.maximum(scale * capped, floors)
 
 
-def compute_gain_factors(config):
-    return np.minimum(compute_nominal_weights(config) / _compute_data_shares(config), MAX_GAIN_FACTOR)
+def compute_gain_factors(config, worker_count):
+    factors = compute_nominal_weights(config, worker_count) / _compute_data_shares(config, worker_count)
+    return np.minimum(factors, MAX_GAIN_FACTOR)

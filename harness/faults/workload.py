@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import sys
 import threading
 import time
 import traceback
@@ -14,7 +15,7 @@ from harness.faults import marks
 from harness.faults.disk import list_holders
 from harness.faults.history import Answered, Crashed, Finished, Observed, Recorder, Sent, StatusRead
 from pullpush import ArrayWorker, Client
-from pullpush.errors import RunFailedError, UnavailableError
+from pullpush.errors import IntegrityError, RunFailedError, UnavailableError
 
 LATE_PROBABILITY = 0.01
 DIVERGENCE_PROBABILITY = 0.005
@@ -38,25 +39,28 @@ def _has_local_replicas(config):
     return all(config.get_data_directory(server.name).exists() for server in config.get_servers("replica"))
 
 
-def run_worker(config, history_directory, index, train_seconds, is_uniform, update_factor=1.0):
+def run_worker(config, history_directory, index, train_seconds, is_uniform, update_factor=1.0, max_worker_count=None):
     """Contributes marked updates until the run ends.
 
     Speeds vary, and a few updates are late or non-finite. With `is_uniform`, every update has all H steps and is a
     function of the worker and the round, so that two runs commit the same bytes. Each update is multiplied by
-    `update_factor`.
+    `update_factor`. The marked model is for `max_worker_count` workers, by default those of `config`.
     """
     recorder = Recorder(history_directory, f"worker-{index}")
     try:
         with ArrayWorker(load_file(config.resolve_path(config.run.initial_model)), config.path, index=index) as worker:
-            _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor)
+            options = train_seconds, is_uniform, update_factor, max_worker_count or config.worker_count
+            _run_rounds(worker, recorder, *options)
     except Exception as error:
         if isinstance(error, RunFailedError) and "revoked" in str(error):
             return
         recorder.record(Crashed(error=traceback.format_exc()))
+        if isinstance(error, IntegrityError):  # Without a traceback in the log, since `resume` may explain it.
+            sys.exit(str(error))
         raise
 
 
-def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
+def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor, max_worker_count):
     config = worker.config
     index = worker.index
     previous_round = None
@@ -64,6 +68,7 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
     while current := worker.begin_round():
         recorder.record(_create_observation(config, "worker", worker.verified_commit))
         start = {"parent_hash": current.parent_hash, "start_probe": marks.get_probe(worker.tensors)}
+        start["attempt"] = worker.verified_commit.attempt
         if included_round != current.number - 1:
             start["start_hash"] = marks.hash_model(worker.tensors)
         generator = random.Random(f"{index} {current.number} {current.number == previous_round}")
@@ -75,12 +80,12 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
         else:
             step_count = _take_steps(worker, generator, train_seconds)
             mark = random.getrandbits(32) | 1
-        marks.add_update(worker.tensors, config.worker_count, index, current.number, mark, update_factor)
+        marks.add_update(worker.tensors, max_worker_count, index, current.number, mark, update_factor)
         if not is_uniform and generator.random() < DIVERGENCE_PROBABILITY:
             worker.tensors[marks.TENSOR_NAMES[-1]][-1, -1] = np.nan
         identity = {"worker": index, "round": current.number, "mark": mark}
-        recorder.record(Sent(**identity, **start, steps=step_count))
-        answer = _finish_round(worker, step_count, identity)
+        recorder.record(Sent(**identity, **start, steps=step_count, update_factor=update_factor))
+        answer = _finish_round(worker, step_count, identity, max_worker_count)
         recorder.record(answer)
         included_round = current.number if answer.is_included else None
     recorder.record(_create_observation(config, "worker", worker.verified_commit))
@@ -89,8 +94,8 @@ def _run_rounds(worker, recorder, train_seconds, is_uniform, update_factor):
     recorder.record(Finished(round=worker.verified_commit.round))
 
 
-def _finish_round(worker, step_count, identity):
-    correction = worker.correction[: marks.PHASE_COUNT * worker.config.worker_count * marks.BLOCK_SIZE]
+def _finish_round(worker, step_count, identity, max_worker_count):
+    correction = worker.correction[: marks.PHASE_COUNT * max_worker_count * marks.BLOCK_SIZE]
     previous = correction.copy()
     update = worker.parameters[: len(correction)] - worker.start[: len(correction)]
     outcome = worker.finish_round(step_count, 1.0)
@@ -98,6 +103,7 @@ def _finish_round(worker, step_count, identity):
     answer = Answered(
         **identity, is_included=outcome.is_included, reason=outcome.reason, has_advanced_correction=has_advanced
     )
+    answer.attempt = worker.verified_commit.attempt
     if outcome.is_included and worker.verified_commit.round == answer.round:
         config = worker.config
         peak_index = np.abs(update).argmax()

@@ -30,7 +30,8 @@ def prepare_run(cluster_file: Path, parameter_count: int = 0, rounds: int = 100_
     config = Config.load(cluster_file)
     run = msgspec.structs.replace(config.run, rounds=rounds, local_steps=10, min_local_steps=None)
     msgspec.structs.replace(config.document, run=run).save(config.path)
-    save_model(config.resolve_path(run.initial_model), marks.create_model(config.worker_count, parameter_count))
+    model = marks.create_model(config.worker_count, parameter_count, rule=config.algorithm.rule)
+    save_model(config.resolve_path(run.initial_model), model)
 
 
 @app.command("worker")

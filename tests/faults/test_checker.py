@@ -20,6 +20,7 @@ from harness.faults.history import (
     Membership,
     Observed,
     Recorder,
+    Resumed,
     Revoked,
     Sent,
     StatusRead,
@@ -53,6 +54,7 @@ class History:
     """Rounds 0 to 3, where round r is sent at time 10r - 5 and seen at 10r. Worker 2 is always late."""
 
     def __init__(self):
+        self.config = CONFIG
         self.disks = [
             DiskSummary(f"replica-{index}", list(map(self._create_stored_round, range(4))), [], [])
             for index in range(3)
@@ -114,9 +116,30 @@ class History:
         self.change_membership(replicas=replicas)
         self.add(create_observation("worker-1", "worker", 3, 29, holders=holders))
 
+    def resume(self, **fields):
+        """Another round 3 is seen at time 22, and given up at 24. Returns the disk that keeps it."""
+        old_round = replace(self._create_stored_round(3), attempt="old", model_hash="old", replayed_hash="old")
+        disk = DiskSummary("diverged", [*map(self._create_stored_round, range(3)), old_round], [], [])
+        self.disks.append(disk)
+        self.add(*(replace(self.sent[3, worker], time=21) for worker in old_round.contributors))
+        self.see_old_round("reader-0", "head", 22)
+        self.add(Crashed(actor="reader-0", error="pullpush.errors.IntegrityError: forked", time=24.5))
+        fields = {"round": 2, "stored_round": 2, "requested_at": 23, "time": 24, "rejoined_at": 25} | fields
+        self.add(Resumed(diverged_disk=disk.replica, **fields))
+        return disk
+
+    def see_old_round(self, actor, source, time):
+        self.add(create_observation(actor, source, 3, time, attempt="old", model_hash="old"))
+
+    def take_median(self, *sample_marks):
+        """Round 2 has no marks, but the median of the samples of `sample_marks`."""
+        self.config = SimpleNamespace(**vars(CONFIG) | {"algorithm": replace(CONFIG.algorithm, rule="median")})
+        samples = np.median([marks.generate_samples(2, mark) for mark in sample_marks], axis=0)
+        self.change_stored(2, marks={}, samples=[tuple(samples)])
+
     def find_violations(self, clock_error_seconds=0.0):
         events = [*self.events, *self.sent.values(), *self.answered.values()]
-        return find_violations(Evidence(CONFIG, events, self.disks, clock_error_seconds))
+        return find_violations(Evidence(self.config, events, self.disks, clock_error_seconds))
 
 
 def adopt_reverted_quorum(history):
@@ -175,6 +198,7 @@ BAD_HISTORIES = {
         ),
         "after round 2 had been seen": lambda history: history.add(create_observation("reader-2", "head", 1, 21)),
         "read head 0": lambda history: history.add(create_observation("reader-2", "new client", 0, 21)),
+        "round 3 has 2 attempts": lambda history: history.resume(round=3),
         "finished at round 2": lambda history: history.add(Finished(actor="worker-0", round=2, time=21)),
     },
     "check_quorum": {
@@ -192,6 +216,15 @@ BAD_HISTORIES = {
         "did not start from the parent": lambda history: setattr(history.sent[2, 1], "start_probe", [0]),
         "trace of worker 2": lambda history: history.change_stored(2, traces=[(1, 2)]),
         "refused as": lambda history: setattr(history.answered[2, 1], "is_included", False),
+        "round 2 does not combine": lambda history: history.take_median(20, 21, 22),
+        "the updates that [0, 1] sent": lambda history: history.take_median(20, 11),
+        "with parent other": lambda history: [
+            history.take_median(20, 21),
+            setattr(history.sent[2, 1], "parent_hash", "other"),
+        ],
+        "has 1 workers, but an update of 1": lambda history: history.change_stored(
+            2, membership=replace(MEMBERSHIP, worker_count=1)
+        ),
         "reported as included": lambda history: setattr(history.answered[2, 2], "is_included", True),
     },
     "check_average": {
@@ -208,6 +241,21 @@ BAD_HISTORIES = {
     },
     "check_drift_gain": {"gain by 2.000": lambda history: setattr(history.answered[2, 1], "correction_step", -0.3)},
     "check_revocation": {"after its revocation": lambda history: history.add(Revoked(worker=1, time=24))},
+    "check_resumption": {
+        "that answered had round 3": lambda history: history.resume(stored_round=3),
+        "round 3 is not intact in diverged": lambda history: history.resume().rounds.pop(),
+        "reader-1 was given the old round 3": lambda history: [
+            history.resume(),
+            history.see_old_round("reader-1", "new client", 24.8),
+        ],
+        "worker-1 was given the old round 3": lambda history: [
+            history.resume(),
+            history.see_old_round("worker-1", "worker", 26),
+        ],
+        "before the resume from round 2: round 3 contains 1 updates": lambda history: (
+            history.resume().rounds[3].marks.pop(1)
+        ),
+    },
     "check_membership": {
         "2 of its parent's 3 workers": lambda history: history.change_membership(worker_count=2),
         "sets worker_count to 4": lambda history: history.change_membership(proposers=(), worker_count=4),
@@ -235,7 +283,11 @@ BAD_HISTORIES = {
         ),
         "did not resume": lambda history: history.add(create_outage(31, 32)),
     },
-    "check_liveness": {"exited": lambda history: history.add(Crashed(actor="worker-0", error="exited"))},
+    "check_liveness": {
+        "exited": lambda history: history.add(Crashed(actor="worker-0", error="exited")),
+        "IntegrityError": lambda history: history.resume(rejoined_at=24.2),
+        "KeyError": lambda history: [history.resume(), history.add(Crashed(error="KeyError", time=24.5))],
+    },
     "check_coverage": {"0 readers": lambda history: history.events.clear()},
 }
 
@@ -263,6 +315,18 @@ def test_correct_change_of_membership_passes():
     history = History()
     history.see_changed_replicas(FIVE_REPLICAS, FIVE_REPLICAS[1:4])
     history.add(ArchiveVerified(defects=["round 2"], is_complete=False, error="incomplete"))
+    assert history.find_violations() == {}
+
+
+def test_correct_resumption_passes():
+    history = History()
+    history.resume()
+    assert history.find_violations() == {}
+
+
+def test_correct_median_passes():
+    history = History()
+    history.take_median(20, 21)
     assert history.find_violations() == {}
 
 

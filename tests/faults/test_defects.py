@@ -3,6 +3,8 @@
 import random
 import time
 
+import pytest
+
 from harness.faults import defects
 from harness.faults.catalog import KINDS
 from harness.faults.checker import find_violations
@@ -41,8 +43,9 @@ def test_missing_fencing_violates_durability(tmp_path):
         assert "disks, fewer than 2" in collect_messages(cluster)["check_durability"]
 
 
-def test_missing_parent_check_violates_quorum(tmp_path):
-    with FaultCluster(tmp_path, defects=[defects.send_stale_parent, defects.skip_parent_check]) as cluster:
+@pytest.mark.parametrize("rule", ["spectral", "median"])
+def test_missing_parent_check_violates_quorum(tmp_path, rule):
+    with FaultCluster(tmp_path, rule=rule, defects=[defects.send_stale_parent, defects.skip_parent_check]) as cluster:
         cluster.start_all()
         assert "an update of worker 0 that was sent for round" in collect_messages(cluster)["check_quorum"]
 
@@ -61,6 +64,12 @@ def test_repeated_site_sum_violates_average(tmp_path):
         messages = collect_messages(cluster)
     assert "times the values that all workers sent" in messages["check_average"]
     assert "gives worker 0 weights" in messages["check_average"]
+
+
+def test_median_without_one_contributor_violates_quorum(tmp_path):
+    with FaultCluster(tmp_path, rule="median", defects=[defects.drop_median_row]) as cluster:
+        cluster.start_all()
+        assert "round 1 does not combine the updates" in collect_messages(cluster)["check_quorum"]
 
 
 def test_advanced_correction_violates_refused_work(tmp_path):

@@ -40,16 +40,22 @@ PLANS = {
         "cluster file reader: one replica",
     ],
     "membership": ["added replicas", "replaced replicas", "removed replicas", "changed quorum"],
+    "resume": ["resume without the newest rounds"] * 2,
+    "lost record": ["unconfirmed record lost"],
+    "reset": ["reset-etcd with paused members", "reset-etcd with killed members"],
     "archive": ["interrupted archive", "damaged archive"],
     "hostile": [name for name in KINDS if name.startswith(HOSTILE_PREFIX)],
 }
 LOST_STATE_GROUPS = {
     "hosts": ["revocation and old log", "damaged archive", "empty disk on most hosts", "pause aggregator"],
     "replicas": ["added replicas", "old log and old replica", "cluster file coordinator: lower quorum", "kill worker"],
+    "late change": ["empty disk on most hosts", "replaced replicas", "pause coordinator", "kill worker"],
 }
 CONFIGURATIONS = {
     "sqlite": {"use_etcd": False},
     "median": {"rule": "median"},
+    "trimmed mean": {"rule": "trimmed_mean"},
+    "default settings": {"use_default_settings": True, "local_steps": 100},
     "five replicas": {"replica_count": 5, "aggregator_count": 8},
 }
 
@@ -102,6 +108,17 @@ def test_shard_weights_and_gain_factors_hold_under_faults(tmp_path):
     assert find_violations(evidence) == {}
     checked_workers = {answer.worker for answer in evidence.events[Answered] if answer.correction_step is not None}
     assert len(checked_workers) == len(UNEQUAL_SHARD_SIZES)
+
+
+def test_promises_hold_when_workers_are_added_during_faults(tmp_path):
+    generator = random.Random(0)
+    with FaultCluster(tmp_path, spare_worker_count=4) as cluster:
+        cluster.start_all()
+        inject_overlapping_faults(cluster, generator, ["kill leader", "added workers", "restart replica"])
+        inject_fault(cluster, generator, "power loss all at logged")
+        evidence = cluster.collect_evidence()
+    assert find_violations(evidence) == {}
+    assert set().union(*(stored.marks for stored in evidence.stored.values())) == set(range(16))
 
 
 def test_revocation_and_final_round_survive_faults(tmp_path):
