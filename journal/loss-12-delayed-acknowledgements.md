@@ -8,8 +8,11 @@
 | A replica reads r from the log, and stores it after it has reported r - 1 to the etcd members that then roll back. | Catching up ignored the outage. | It discards a head of the log that it read before an outage was reported. |
 | Replica A acknowledges r, loses its disk, and catches up from B before B has stored r. B then acknowledges, and the leader announces a round that one replica holds. | Only a majority that took over a second was checked again, and only against the log. | The leader collects a majority twice. Whoever loses a disk after the second acknowledgement finds r on its peers. No timer is left. |
 
-**Cost.** One more round trip to the replicas per round, without an fsync.
+**Two losses in one commit.** Two passes could be defeated by a lost disk in each: A acknowledges and is emptied before B stores r, and then B acknowledges
+again and is emptied before A stores it. A test delivered that schedule, and the leader announced a round that one replica held. A replica now answers with
+a random id of its process. The leader repeats the pass until a majority give the id that they gave in an earlier one. All of those held r when that pass
+began, so the number of losses no longer matters.
 
-**Limit.** Both passes could be defeated if a disk is lost in each of them while the emptied replica cannot read the log. The log would still have the round.
+**Cost.** One more round trip to the replicas per round, without an fsync, and another when a different majority answers the second pass first.
 
 **Test.** tests/server/test_lost_acknowledgements.py.

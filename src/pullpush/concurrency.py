@@ -74,14 +74,20 @@ def start_task(coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]
 async def gather_all(coroutines: Iterable[Coroutine[Any, Any, _Result]]) -> list[_Result]:
     """Returns all results. The first exception is raised as it is, and cancels the others."""
     tasks = [start_task(coroutine) for coroutine in coroutines]
-    gathered = asyncio.gather(*tasks)
-    gathered.add_done_callback(asyncio.Future.exception)  # A cancelled caller never retrieves it.
     try:
-        # Without the shield, a child that fails just as the caller is cancelled would replace the CancelledError.
-        return await asyncio.shield(gathered)
+        return await wait_for_future(asyncio.gather(*tasks))
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def wait_for_future(gathered: asyncio.Future[_Result]) -> _Result:
+    """Awaits the result of `asyncio.gather`, which by itself can replace a cancellation with a child's exception."""
+    gathered.add_done_callback(asyncio.Future.exception)  # A cancelled caller never retrieves it.
+    try:
+        return await asyncio.shield(gathered)
+    finally:
+        gathered.cancel()
 
 
 async def race(*coroutines: Coroutine[Any, Any, _Result]) -> _Result:

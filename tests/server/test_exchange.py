@@ -75,3 +75,28 @@ def test_stalled_exchange_times_out_and_pins_the_owners(monkeypatch):
     asyncio.run(run())
     exchange.record_failure(is_repeated=False)
     assert exchange.is_pinned
+
+
+def test_exchange_that_takes_longer_than_the_idle_timeout_completes_in_a_later_attempt(monkeypatch):
+    monkeypatch.setattr(exchange_module, "REDUCE_IDLE_SECONDS", 0.05)
+
+    class SlowTransport(StubTransport):
+        @contextlib.asynccontextmanager
+        async def request(self, name, path, body, idle_seconds):
+            if idle_seconds < 0.3:
+                await asyncio.sleep(idle_seconds)
+                raise UnavailableError(f"{name} is unreachable: Timeout on reading data from socket")
+            async with super().request(name, path, body, idle_seconds) as reply:
+                yield reply
+
+    transport = SlowTransport()
+    exchange = Exchange(transport)
+    exchange.pin_owners()
+
+    async def run_attempts():
+        for _ in range(5):
+            with contextlib.suppress(UnavailableError):
+                return await exchange.run(ORDERS, transport.may_reply.set, lambda name: None)
+
+    asyncio.run(run_attempts())
+    assert transport.events == ORDERS

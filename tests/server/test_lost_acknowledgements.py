@@ -2,7 +2,9 @@
 
 import asyncio
 import shutil
+from collections import Counter
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -13,6 +15,7 @@ from pullpush.protocol.log_id import NO_LOG_ID
 from pullpush.protocol.messages import CommitRequest
 from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator.commit import commit_record
+from pullpush.server.coordinator.recovery import recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.replica.service import Replica
 from pullpush.storage.store import Store
@@ -71,19 +74,27 @@ def test_replica_does_not_store_a_head_that_it_read_before_the_log_was_rolled_ba
     assert run_with_replica(config, synchronize_across_outage) == PARENT.round
 
 
-def test_acknowledgement_of_a_replica_that_then_loses_its_disk_does_not_make_a_majority(config):
+@pytest.mark.parametrize("loss_count", [1, 2, 3])
+def test_acknowledgement_of_a_replica_that_then_loses_its_disk_does_not_make_a_majority(config, loss_count):
+    """In each of `loss_count` passes, one replica loses its disk after its acknowledgement and before the other's."""
     holders = set()
+    call_counts = Counter()
+    restart_counts = Counter()
 
     class Transport:
         async def call(self, name, *arguments, **options):
             if name == "replica-2":
                 raise UnavailableError("replica-2 is unreachable")
-            if name == "replica-1" and name not in holders:
-                while not holders:
+            pass_index = call_counts[name]
+            lost_name = f"replica-{pass_index % 2}"
+            if pass_index < loss_count and name != lost_name:
+                while call_counts[lost_name] == pass_index:
                     await asyncio.sleep(0)
-                holders.clear()  # replica-0 loses its disk after its acknowledgement.
+                holders.remove(lost_name)
+                restart_counts[lost_name] += 1
             holders.add(name)
-            return True
+            call_counts[name] += 1
+            return f"{name}-{restart_counts[name]}"
 
     async def commit():
         log = SqliteLog(config.resolve_path("log.sqlite"))
@@ -92,3 +103,26 @@ def test_acknowledgement_of_a_replica_that_then_loses_its_disk_does_not_make_a_m
 
     asyncio.run(commit())
     assert holders == {"replica-0", "replica-1"}
+
+
+def test_cancelled_recovery_ends_although_a_read_fails_at_the_same_time(config):
+    """A coordinator whose lease has ended would otherwise go on recovering, and lead without one."""
+
+    async def cancel_recovery():
+        has_started = asyncio.Event()
+
+        async def fail_when_cancelled(**options):
+            has_started.set()
+            try:
+                await asyncio.Future()
+            except asyncio.CancelledError:
+                raise UnavailableError("the connection was closed") from None
+
+        log = SimpleNamespace(read_head=fail_when_cancelled, read_revoked=fail_when_cancelled)
+        task = asyncio.create_task(recover_run(config, log, None, SimpleNamespace(read_view=fail_when_cancelled), 1))
+        await has_started.wait()
+        task.cancel()
+        await asyncio.wait([task])
+        return task.cancelled()
+
+    assert asyncio.run(cancel_recovery())

@@ -85,7 +85,7 @@ def test_leader_prefers_a_majority_to_the_log_even_if_the_orphan_answers_first(c
     log = SqliteLog(config.resolve_path("log.sqlite"))
 
     class Replicas:
-        async def call_majority(self, *arguments):
+        async def collect_majority(self, *arguments):
             raise InterruptedError
 
     async def recover():

@@ -85,7 +85,7 @@ CACHED_SNAPSHOT = Route("snapshot", _WORKER)
 # Replicas
 INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
-COMMIT = MessageRoute[CommitRequest, bool]("commit", _COORDINATOR)
+COMMIT = MessageRoute[CommitRequest, str]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
 SET_FAILURE = MessageRoute[RunFailure, bool]("set-failure", _COORDINATOR)

@@ -29,10 +29,15 @@ async def commit_record(
     """
     request = CommitRequest(record, log_id or log.registered_id)
     await _swap_head(log, epoch, parent, record)
-    # A replica can acknowledge, lose its disk and catch up from peers that have not stored the record yet. When it
-    # acknowledges for the second time, they have.
-    for _ in range(2):
-        await replicas.call_majority(ReplicaSets.from_record(record, config), routes.COMMIT, lambda _: request)
+    # A replica can acknowledge, lose its disk and catch up from peers that have not stored the record yet. The
+    # processes that acknowledge both before and during a pass all held the record at its start.
+    replica_sets = ReplicaSets.from_record(record, config)
+    incarnations: dict[str, str] = {}
+    while True:
+        replies = await replicas.collect_majority(replica_sets, routes.COMMIT, lambda _: request)
+        if replica_sets.has_majority([name for name in replies if replies[name] == incarnations.get(name)]):
+            return
+        incarnations |= replies
 
 
 async def _swap_head(log: CommitLog, epoch: int, parent: Record | None, record: Record) -> None:

@@ -68,6 +68,8 @@ class Exchange:
         arrivals: list[Arrival] = []
         unsent = set(range(len(orders)))
         path = routes.REDUCE.get_path()
+        # An aggregator replies only at the end, so a fixed limit would fail every attempt on a slow link.
+        idle_seconds = max(REDUCE_IDLE_SECONDS, 3 * max(self._durations, default=0))
 
         async def iterate_body(index: int, body: bytes) -> AsyncIterator[Bytes]:
             yield np.frombuffer(body, np.uint8)
@@ -79,7 +81,7 @@ class Exchange:
             body = msgspec.msgpack.encode(plan)
             stream = Stream(len(body), iterate_body(index, body))
             try:
-                async with self._transport.request(name, path, stream, idle_seconds=REDUCE_IDLE_SECONDS) as reply:
+                async with self._transport.request(name, path, stream, idle_seconds=idle_seconds) as reply:
                     arrivals.append((name, routes.REDUCE.decode_reply(await reply.read())))
             except TRANSIENT_ERRORS:
                 on_error(name)

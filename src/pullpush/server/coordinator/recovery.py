@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
+from pullpush.concurrency import wait_for_future
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
@@ -106,9 +107,8 @@ async def recover_run(
         has_membership = view.newest_head is not None and view.newest_head.membership is not None
         return has_membership and view.find_proposed_membership() is not None and not has_rivals
 
-    view, logged, revoked = await asyncio.gather(
-        source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked()
-    )
+    reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked())
+    view, logged, revoked = await wait_for_future(reads)
     if not (is_registered := is_log_registered(log, view)):
         view = await fence_earlier_logs(log, source)
     view = ReplicaView(config, view.statuses, logged)
@@ -127,7 +127,7 @@ async def recover_run(
     source.head = head
     for name in view.replica_sets.names - view.ready.keys():
         source.record_failure(name)
-    first, rule_state = await asyncio.gather(source.read_record(0), _read_rule_state(source, head))
+    first, rule_state = await wait_for_future(asyncio.gather(source.read_record(0), _read_rule_state(source, head)))
     assert first.manifest is not None
     first.manifest.check_config(config)
     slicing = Slicing(first.manifest)

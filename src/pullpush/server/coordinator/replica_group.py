@@ -1,6 +1,7 @@
 """The leader's calls to the replicas, each of which needs a majority."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable, Hashable
 from typing import Any, TypeVar
@@ -31,6 +32,8 @@ class ReplicaGroup:
         self.pending: set[str] = set()
         """The replicas that have not answered the current call."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
+        self._timeout_seconds = CALL_TIMEOUT_SECONDS
+        """Doubles at each timeout: a replica is silent while it fetches an aggregate, and a retry starts that again."""
 
     def describe_wait(self) -> str:
         """Returns which replicas the current call is waiting for, and why."""
@@ -41,15 +44,26 @@ class ReplicaGroup:
         self, replica_sets: ReplicaSets, route: MessageRoute[Request, _Reply], create_message: Callable[[str], Request]
     ) -> _Reply:
         """Returns the reply that a majority gave. Waits for as long as there is none."""
+        replies = await self.collect_majority(replica_sets, route, create_message, get_vote=lambda reply: reply)
+        return next(iter(replies.values()))
+
+    async def collect_majority(
+        self,
+        replica_sets: ReplicaSets,
+        route: MessageRoute[Request, _Reply],
+        create_message: Callable[[str], Request],
+        get_vote: Callable[[_Reply], Hashable] = lambda reply: None,
+    ) -> dict[str, _Reply]:
+        """Returns the replies, by replica, of a majority for which `get_vote` has one value."""
         changed = Signal()
-        senders = defaultdict[_Reply, set[str]](set)
+        votes = defaultdict[Hashable, dict[str, _Reply]](dict)
         failures: list[PullPushError] = []
         conflicts: set[str] = set()
         pending = self.pending = set(replica_sets.names)
         self.errors = {name: error for name, error in self.errors.items() if name in pending}
 
         def is_settled() -> bool:
-            return bool(failures) or any(map(replica_sets.has_majority, senders.values()))
+            return bool(failures) or any(map(replica_sets.has_majority, votes.values()))
 
         async def call_replica(name: str, earlier: list[asyncio.Task[Any]]) -> None:
             if earlier:  # A slow replica finishes preparing before it gets the commit.
@@ -58,15 +72,18 @@ class ReplicaGroup:
                 if asyncio.current_task() not in self._calls[name][-3:]:
                     return  # It is a round behind, and a later call makes it catch up.
             while True:
+                started_at, timeout_seconds = time.monotonic(), self._timeout_seconds
                 try:
                     message = create_message(name)
-                    reply = await self._transport.call(name, route, message, idle_seconds=CALL_TIMEOUT_SECONDS)
-                    senders[reply].add(name)
+                    reply = await self._transport.call(name, route, message, idle_seconds=timeout_seconds)
+                    votes[get_vote(reply)][name] = reply
                     self.errors.pop(name, None)
                     pending.discard(name)
                     break
                 except TRANSIENT_ERRORS as error:
                     self.errors[name] = str(error)
+                    if time.monotonic() >= started_at + timeout_seconds:
+                        self._timeout_seconds = max(self._timeout_seconds, 2 * timeout_seconds)
                     if isinstance(error, RefusedError) and error.reason == "diverged":
                         failures.append(RunFailedError(f"training diverged: {error.detail}"))
                     if isinstance(error, RefusedError) and error.reason == "conflict":
@@ -95,7 +112,7 @@ class ReplicaGroup:
                 self.pending = set()
         if failures:
             raise failures[0]
-        return next(reply for reply, names in senders.items() if replica_sets.has_majority(names))
+        return next(dict(replies) for replies in votes.values() if replica_sets.has_majority(replies))
 
     async def store_timings(self, timings: RoundTimings) -> None:
         """Offers timings to every replica that is answering, once."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 
 import numpy as np
 
@@ -42,6 +43,7 @@ class Replica(Service):
         self._chain = self._follower.chain
         self._store = self._chain.store
         self._is_log_confirmed = False
+        self._incarnation = secrets.token_hex(8)
         ReplicaReads(self._chain, self._follower.get_status).add_routes(self)
         self.add_message_route(routes.REPLICA_STATUS, self._handle_status)
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
@@ -170,7 +172,8 @@ class Replica(Service):
 
         return await self._follower.change_chain(prepare)
 
-    async def _handle_commit(self, call: Call, request: CommitRequest) -> bool:
+    async def _handle_commit(self, call: Call, request: CommitRequest) -> str:
+        """Returns the incarnation, by which the leader notices a restart between two acknowledgements."""
         record = request.record
         await self._require_ready(record)
 
@@ -188,4 +191,4 @@ class Replica(Service):
             await self._follower.advance_chain(record)
 
         await self._follower.change_chain(commit)
-        return True
+        return self._incarnation
