@@ -30,8 +30,9 @@ from harness.faults.nominal_weights import compute_gain_factors, compute_nominal
 
 STATUS_DELAY_SECONDS = 5.0
 """How long after an outage begins `status` must name its cause."""
-WEIGHT_TOLERANCE = 0.03
-"""Relative. The site sums and the aggregate each round a value by up to 0.9%, and a record rounds a trust by 0.5%."""
+WEIGHT_TOLERANCE = 0.02
+"""Relative. The site sums and the aggregate each round a known value by up to 0.9%. A weight is read from the peak of a
+block, which they keep, and compared with trusts that a record rounds by 0.5%."""
 RELOAD_DELAY_SECONDS = 10.0
 """How long before a round opens a replica may have had the cluster file whose membership that round adopts."""
 _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica", "currency": "replica"}

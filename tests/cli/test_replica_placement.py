@@ -6,6 +6,9 @@ from collections import Counter
 import msgspec
 import pytest
 
+from harness.faults.checker import find_violations, is_cause_named
+from harness.faults.cluster import FaultCluster
+from harness.faults.history import StatusRead
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.launcher.deploy.preflight import check_placement
 from pullpush.launcher.topology import plan_servers
@@ -33,3 +36,19 @@ def test_check_fails_if_one_of_several_hosts_has_a_majority_of_replicas(tmp_path
     first = next(server for server in servers if server.role == "replica")
     [message] = list_errors((*servers, msgspec.structs.replace(first, name="replica-9", port=9000)))
     assert "host x has 2 of 3 replicas" in message
+
+
+def test_replacing_the_first_of_two_hosts_while_the_second_lags_keeps_every_round(tmp_path):
+    servers = create_plan({"a": "x", "b": "y"})
+    first, second = ([spec.name for spec in servers if spec.role == "replica" and spec.host == host] for host in "xy")
+    with FaultCluster(tmp_path, replica_count=len(first + second), workers_per_site=1, use_etcd=False) as cluster:
+        cluster.start_all()
+        cluster.pause(*second)
+        cluster.wait_for_event(StatusRead, lambda status: is_cause_named(status, "storage"), "the run pauses")
+        cluster.kill(*cluster.get_names("coordinator", "worker"))
+        for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+            path.unlink()
+        for name in first:
+            cluster.remove_disk(name)
+        cluster.start_all()
+        assert find_violations(cluster.collect_evidence()) == {}

@@ -35,7 +35,12 @@ def read_status(cluster):
 
 
 def wait_for_leader(cluster, is_expected):
-    wait_until(lambda: (status := read_status(cluster)) and is_expected(status))
+    def has_expected_status():
+        status = read_status(cluster)
+        assert not status or status.state != "failed", status.reason  # That would end `pullpush wait`.
+        return status and is_expected(status)
+
+    wait_until(has_expected_status)
 
 
 def save_variant(cluster, file_name, **changes):
@@ -70,6 +75,23 @@ def test_coordinator_with_edited_rounds_neither_fails_the_run_nor_keeps_the_lead
     cluster.processes["coordinator-1"].start()
     wait_for_leader(cluster, lambda status: status.leader == "coordinator-1")
     assert commit_round(cluster) == 2
+
+
+def test_standby_with_edited_rounds_does_not_stop_the_run_at_a_failover(cluster):
+    names = [server.name for server in cluster.config.get_servers("coordinator")]
+    with Client(cluster.config.path) as client:
+        leader = client.get_status().leader
+    edited, successor = (name for name in names if name != leader)
+    cluster.processes[edited].kill()
+    run = msgspec.structs.replace(cluster.config.run, rounds=200)
+    start_variant(cluster, save_variant(cluster, "edited.toml", run=run), edited)
+    wait_for_message(cluster, "variant", "listening")
+    for round_number in (2, 3):
+        cluster.processes[leader].kill()
+        wait_for_leader(cluster, lambda status: status.leader == successor and status.head)  # noqa: B023
+        assert commit_round(cluster) == round_number
+        cluster.processes[leader].start()
+        leader, successor = successor, leader
 
 
 def test_coordinator_that_left_the_cluster_file_gives_up_the_lead(cluster):

@@ -158,6 +158,8 @@ def test_leader_adopts_a_record_that_returns_after_the_log_was_reset(tmp_path):
         cluster.get_leader()
         cluster.start("replica-0")
         time.sleep(3)
+        cluster.start(*cluster.processes)
+        cluster.wait_for_rounds(3)  # While replica-0 still holds the record, which `resume` has given up.
         cluster.empty_diverged_replica("replica-0")
         cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}

@@ -1,6 +1,7 @@
 """An archive is either complete or reported as incomplete, and a second `archive` repairs it."""
 
 import os
+import time
 
 import pytest
 
@@ -65,6 +66,14 @@ def test_interrupted_archive_without_an_index_fails_verification(archive, timed_
 def test_complete_archive_without_an_index_verifies_with_lost_or_later_timings(archive, timed_round_count):
     truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=True)
     assert read_json("verify", archive)["round"] == 4
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-11: a copy's modification times can make a partial archive look complete")
+def test_copy_of_an_interrupted_archive_without_an_index_fails_verification(archive):
+    truncate_unindexed_archive(archive, 1, are_timings_newer=False)
+    os.utime(archive / "timings.jsonl", (time.time() + 1,) * 2)  # As after a `cp -r` that copies this file last.
+    with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,"):
+        run_command("verify", archive)
 
 
 def test_extension_without_an_index_that_stopped_inside_a_round_fails_verification(archive):

@@ -48,20 +48,32 @@ def create_batches(count=6):
     return 1 + 0.5 * torch.randn(count, 8, 2, 4, 4, generator=torch.Generator().manual_seed(1))
 
 
-def train_round(model, run_model=None, *, learning_rate=0.05):
-    """Returns the state dict that a worker would contribute after six steps."""
-    optimizer = torch.optim.SGD(model.parameters(), learning_rate)
-    batch_norm = FleetBatchNorm(model, local_steps=10)
-    batch_norm.begin_round(2, learning_rate)
-    run_model = model if run_model is None else run_model
-    for step_count, batch in enumerate(create_batches(), start=1):
-        optimizer.zero_grad()
-        (run_model(batch).float() - batch[:, :1]).square().mean().backward()
-        optimizer.step()
-        assert not batch_norm.record_steps(step_count)
-    batch_norm.finish_round(step_count, outer_momentum=0.9)
-    batch_norm.close()
-    return {name: tensor for name, tensor in model.state_dict().items() if tensor.is_floating_point()}
+@pytest.fixture(params=[1, 2])
+def train_round(request):
+    """Returns a function that gives the state dict that a worker would contribute after six steps of round 1 or 2."""
+
+    def train_model(model, run_model=None, *, learning_rate=0.05):
+        optimizer = torch.optim.SGD(model.parameters(), learning_rate)
+        batch_norm = FleetBatchNorm(model, local_steps=10)
+        batch_norm.begin_round(request.param, learning_rate)
+        run_model = model if run_model is None else run_model
+        if request.param == 1:  # That round refits the first layer to these inputs, and begins again.
+            initial_state = copy.deepcopy(model.state_dict())
+            run_model(create_batches()[0])
+            is_training = next(layer.training for layer in model.modules() if hasattr(layer, "running_var"))
+            assert batch_norm.record_steps(1) == is_training
+            model.load_state_dict(initial_state)
+            batch_norm.begin_round(1, learning_rate)
+        for step_count, batch in enumerate(create_batches(), start=1):
+            optimizer.zero_grad()
+            (run_model(batch).float() - batch[:, :1]).square().mean().backward()
+            optimizer.step()
+            assert not batch_norm.record_steps(step_count)
+        batch_norm.finish_round(step_count, outer_momentum=0.9)
+        batch_norm.close()
+        return {name: tensor for name, tensor in model.state_dict().items() if tensor.is_floating_point()}
+
+    return train_model
 
 
 @pytest.fixture
@@ -125,7 +137,7 @@ def reload_script(model):
 
 
 @pytest.mark.parametrize("form", ["model", "loaded", "layer", "child-call", "keywords"])
-def test_scripted_model_trains_like_the_original(form):
+def test_scripted_model_trains_like_the_original(train_round, form):
     model = create_network()
     if form == "layer":
         model.body[3] = torch.jit.script(model.body[3])
@@ -138,7 +150,7 @@ def test_scripted_model_trains_like_the_original(form):
 
 
 @pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_model_that_was_compiled_before_the_round_trains_like_the_original(has_checkpoint):
+def test_model_that_was_compiled_before_the_round_trains_like_the_original(train_round, has_checkpoint):
     def create_call(model):
         return (lambda batch: checkpoint(model, batch, use_reentrant=False)) if has_checkpoint else model
 
@@ -162,7 +174,7 @@ def test_checkpointing_gives_the_same_gradient(calibrate, is_reentrant):
 
 
 @pytest.mark.parametrize("is_autocast", [True, False])
-def test_bfloat16_trains_like_float32(is_autocast):
+def test_bfloat16_trains_like_float32(train_round, is_autocast):
     model = create_network() if is_autocast else create_network().bfloat16()
 
     def run_model(batch):
@@ -175,7 +187,7 @@ def test_bfloat16_trains_like_float32(is_autocast):
     torch.testing.assert_close(train_round(model, run_model), expected, rtol=0.03, atol=0.03, check_dtype=False)
 
 
-def test_layer_in_evaluation_mode_keeps_its_buffers():
+def test_layer_in_evaluation_mode_keeps_its_buffers(train_round):
     model = create_network()
     initial = create_network().state_dict()
     model.body[1].eval()
@@ -185,7 +197,7 @@ def test_layer_in_evaluation_mode_keeps_its_buffers():
     assert not torch.equal(contribution["body.3.running_var"], initial["body.3.running_var"])
 
 
-def test_validation_between_steps_sees_the_buffers_and_does_not_change_training():
+def test_validation_between_steps_sees_the_buffers_and_does_not_change_training(train_round):
     model = create_network()
 
     def validate_and_run(batch):
