@@ -7,8 +7,10 @@
 **Fix.** A leader confirms its term with a majority of the replicas, or else with the commit log, before it answers. If neither answers within 1.2 s, it still names
 the cause of the pause, but reports no head. `status`, and the check whether a stored run has finished, count over the replicas of the newest record.
 
-**Not fixed.** The local launcher counts crash-looping replicas by its file. Full disks that stop the commit log show as `no-leader`. A late round is `paused` while it is being weighed.
+The local launcher counts crash-looping replicas over that set too. If coordinators answer but none leads, and a replica has under 1 MiB free, the state is
+`paused` and the reason names the full disks. That was reproduced and checked with SQLite on a full tmpfs; etcd kept its leader there, since it preallocates its log.
 
 **Cost.** Each `get_status` reads the replicas' statuses and the log.
 
-**Test.** tests/faults/test_status_order.py.
+**Tests.** tests/faults/test_status_order.py, tests/server/test_sealed_status.py, `test_crash_looping_replicas_*` in tests/cli/test_launcher_faults.py
+and `test_full_disks_*` in tests/inspection/test_local_directories.py.

@@ -4,6 +4,8 @@ The testers of the operator's tools and of the core found that `export` went bac
 
 Readers now compare the run ids. `server` records the inode of its lock file, which a rename keeps and a copy does not; a path would refuse renamed runs. A copy states a head only if it is final. Cost: exporting a copy of an unfinished run needs `--round`.
 
-Still undetected: the original directory of a run that moved to another machine under the same host name.
+The original directory of a run that moved to another machine under the same host name keeps its inode. Two further signs mark it as outdated: the name no longer leads to this machine, nor to the addresses that it had when `server` started; or a reader of that directory has seen the replicas answer with a round that the directory lacks. Cost: a name lookup for each read of a stopped, unfinished run.
+
+If the name still leads to this machine, as `localhost` does, and no reader here has seen a later round, this machine holds no evidence of the move. Its directory is then the same as that of a run that was only stopped.
 
 Test: tests/inspection/test_data_origin.py.

@@ -12,9 +12,9 @@ from pullpush.errors import (
 
 _EXIT_CODES: dict[type[Exception], int] = {
     ConfigError: 2,
+    IntegrityError: 5,  # Before UnavailableError, since NoIntactCopyError is both.
     UnavailableError: 3,
     RunFailedError: 4,
-    IntegrityError: 5,
     CrashLoopError: 6,
     OverdueError: 7,
     DegradedRunError: 8,

@@ -1,6 +1,7 @@
 """While no replica answers, only the directory that the servers use can state the head."""
 
 import shutil
+import socket
 
 import pytest
 
@@ -8,6 +9,8 @@ import pullpush
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.deploy import host
+from tests.inspection.histories import truncate_history
+from tests.inspection.test_local_directories import cluster as cluster
 from tests.inspection.test_local_directories import create_stopped_run
 
 
@@ -63,3 +66,31 @@ def test_directory_of_another_run_is_refused(run):
     (run / "credentials" / "run.id").write_text("second")
     with pytest.raises(ConfigError, match=r"another run\.id"):
         read_head_round(run)
+
+
+def test_directory_has_no_head_while_its_host_name_leads_to_another_machine(run, monkeypatch):
+    # Only `bind` gets this address, which is reserved for documentation.
+    entry = socket.AF_INET, socket.SOCK_DGRAM, 0, "", ("192.0.2.1", 0)
+    resolve = socket.getaddrinfo
+
+    def resolve_elsewhere(host, port, *arguments, **options):
+        return [entry] if options.get("type") == socket.SOCK_DGRAM else resolve(host, port, *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_elsewhere)
+    with pytest.raises(UnavailableError, match="is a copy"):
+        read_head_round(run)
+    serve_directory(run)  # A host behind NAT never has its own address.
+    assert read_head_round(run) == 5
+
+
+def test_directory_has_no_head_once_a_reader_has_seen_a_later_round(cluster, tmp_path):
+    original = shutil.copytree(tmp_path / "run", tmp_path / "original", ignore=shutil.ignore_patterns("data"))
+    with pullpush.Client(cluster.config.path) as client:
+        for index in range(3):
+            client.archive(directory := original / "data" / f"replica-{index}")
+            truncate_history(directory, 2)
+    with pullpush.Client(original / "cluster.toml") as client:
+        assert client.get_head().round == 5
+    cluster.stop()
+    with pytest.raises(UnavailableError, match="may have later rounds"):
+        read_head_round(original)

@@ -11,9 +11,12 @@ import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings
 from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.inspection.server_health import ServerHealth
 from pullpush.launcher.deploy.revocations import find_revoked_workers
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.protocol.messages import ReplicaStatus
 from pullpush.storage.replica_source import ReplicaSource
+from tests.cli.commands import run_pullpush
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.histories import truncate_history
 
@@ -122,3 +125,35 @@ def test_incomplete_archive_is_refused_as_a_template(archive, tmp_path):
     truncate_history(tmp_path / "copy", 3)
     with pytest.raises(IntegrityError, match="incomplete"):
         find_revoked_workers(Config.load(tmp_path / "copy" / "cluster.toml"))
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_verify_names_a_data_directory_outside_the_backup(archive, tmp_path, is_link):
+    run = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    disk = (run / "data").rename(tmp_path / "disk")
+    if is_link:
+        (run / "data").symlink_to(disk)
+    else:
+        path = run / "cluster.toml"
+        path.write_text(path.read_text().replace('data_directory = "data"', f'data_directory = "{disk}"'))
+    backup = shutil.copytree(run, tmp_path / "backup", symlinks=True)
+    assert read_json("verify", backup)["source"] == str(disk)
+    assert f"in {disk}, since {backup} does not store them" in run_command("verify", backup)
+
+
+def test_export_reports_damage_of_every_snapshot_as_such(archive, tmp_path):
+    for path in archive.glob("rounds/*.snapshot0"):
+        path.write_bytes(b"damaged")
+    run_pullpush("export", archive, "--output", tmp_path / "model.safetensors", expected_code=5)
+
+
+@pytest.mark.parametrize(("free_bytes", "expected_state"), [(0, "paused"), (10**9, "no-leader")])
+def test_full_disks_without_a_leader_show_as_a_pause(archive, tmp_path, monkeypatch, free_bytes, expected_state):
+    async def probe_servers(config):
+        status = ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=free_bytes)
+        return ServerHealth(replicas={"replica-1": status})
+
+    monkeypatch.setattr("pullpush.inspection.overview.probe_servers", probe_servers)
+    status = read_json("status", create_stopped_run(tmp_path / "run", archive, [5] * 3))
+    assert status["state"] == expected_state
+    assert status["reason"].startswith("the disk of replica-1 is full") == (free_bytes == 0)

@@ -13,7 +13,7 @@ from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.server.commit_log.sqlite import SqliteLog
-from tests.cli.commands import wait_until
+from tests.cli.commands import run_pullpush, wait_until
 from tests.inspection.test_local_directories import cluster as cluster
 from tests.server.test_commit_log import etcd_cluster as etcd_cluster
 from tests.server.test_commit_log import open_etcd_log
@@ -71,7 +71,6 @@ def test_worker_repeats_its_round_after_min_local_steps_is_raised(tmp_path):
             assert worker.finish_round(8, 1.0).is_included
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="WRONG-30: live replicas report damage as an outage")
 def test_verify_reports_damage_on_every_live_replica(cluster, tmp_path):
     operator = shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
     wait_until(lambda: len(list(tmp_path.glob("run/data/*/rounds/00000005.record"))) == 3)
@@ -79,3 +78,9 @@ def test_verify_reports_damage_on_every_live_replica(cluster, tmp_path):
         path.write_bytes(b"damaged")
     with pullpush.Client(operator / "cluster.toml", timeout_seconds=3) as client, pytest.raises(IntegrityError):
         list(client.verify())
+    assert "no replica has an intact copy" in run_pullpush("archive", operator, tmp_path / "a", expected_code=5).stderr
+    cluster.processes["replica-2"].kill()  # Its copy may be intact.
+    with pullpush.Client(operator / "cluster.toml", timeout_seconds=3) as client:
+        with pytest.raises(UnavailableError) as raised:
+            list(client.verify())
+        assert not isinstance(raised.value, IntegrityError)

@@ -1,6 +1,7 @@
 """A run's failure outlives any one server, and ends when all of them stop."""
 
 import contextlib
+import shutil
 import time
 from datetime import UTC, datetime
 
@@ -12,6 +13,7 @@ from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import OverdueError, RunFailedError, UnavailableError
 from pullpush.inspection.outcome import check_run_outcome
+from tests.cli.commands import run_pullpush
 
 TENSORS = {"weight": np.zeros(512, np.float32)}
 
@@ -74,3 +76,20 @@ def test_missed_deadline_ends_followers_only_once_the_servers_stop(tmp_path):
         assert client.get_failure() is None
         cluster.stop()
         assert "finish_by passed" in client.get_failure()
+
+
+def test_wait_that_starts_after_finish_by_reports_the_failure(tmp_path):
+    tensors = {"weight": np.zeros(4, np.float32)}
+    with start_array_cluster(tmp_path / "run", tensors, RunSettings(rounds=9, local_steps=1)) as cluster:
+        with pytest.raises(RunFailedError), pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.parameters += np.nan
+                worker.finish_round(1, 1.0)
+        operator = shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
+        path = operator / "cluster.toml"
+        path.write_text(path.read_text().replace("[run]", "[run]\nfinish_by = 2020-01-01T00:00:00Z"))
+        assert "diverged" in run_pullpush("wait", operator, expected_code=4).stderr
+    shutil.copytree(tmp_path / "run" / "data", operator / "data")
+    assert "diverged" in run_pullpush("wait", operator, expected_code=4).stderr
+    assert "diverged" in (operator / "failure.txt").read_text()
+    assert not (operator / "model.safetensors").exists()

@@ -70,8 +70,10 @@ def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
         total = client.get_manifest().settings.get("run.rounds", 0) + 1
         is_quiet = not console.is_terminal
         *_, record = track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)
-        fields = {} if client.has_local_rounds else {"source": "servers"}
-    remark = f" on the servers, since {run} does not store them" if fields else ""
+        source = client.find_external_source()
+    fields = {"source": source} if source else {}
+    location = "on the servers" if source == "servers" else f"in {source}"
+    remark = f" {location}, since {run} does not store them" if source else ""
     _print_commit(as_json, record, f"Verified rounds 0 to {record.round}{remark}", **fields)
 
 

@@ -8,7 +8,7 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
-from pullpush.client.local_copy import list_local_stores, select_stored_records
+from pullpush.client.local_copy import find_external_source, list_local_stores, select_stored_records
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
@@ -56,10 +56,9 @@ class Client:
         """The newest valid version of the cluster file; None for an archive."""
         return self._reader.config
 
-    @property
-    def has_local_rounds(self) -> bool:
-        """Whether the given directory stores the rounds. Otherwise `verify` reads the servers."""
-        return bool(list_local_stores(self._reader))
+    def find_external_source(self) -> str | None:
+        """Returns what `verify` reads if the given directory does not store the rounds: "servers", or a directory."""
+        return find_external_source(self._reader)
 
     def close(self) -> None:
         """Closes the connections."""

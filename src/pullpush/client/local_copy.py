@@ -3,6 +3,7 @@
 The cluster file in a backup names the original's servers, so their answers say nothing about the backup.
 """
 
+import os
 from collections.abc import Sequence
 
 from pullpush.client.reader import RunReader
@@ -27,6 +28,16 @@ def list_local_stores(reader: RunReader) -> list[Store]:
         if present_count < required_count and not config.resolve_path(LAUNCH_FILE_NAME).exists():
             return []
     return [Store(directory, bypass_page_cache=True) for directory in directories]
+
+
+def find_external_source(reader: RunReader) -> str | None:
+    """Implements `Client.find_external_source`. In a backup, a link or an absolute path leads to the original."""
+    if not (stores := list_local_stores(reader)):
+        return "servers"
+    root = (reader.path.parent if reader.config else reader.path).resolve()
+    directories = [store.rounds_directory.resolve() for store in stores]
+    external = [directory for directory in directories if not directory.is_relative_to(root)]
+    return os.path.commonpath(external) if external else None
 
 
 def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) -> list[Record]:

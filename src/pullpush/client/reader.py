@@ -14,13 +14,13 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.storage.archive import check_archive_index
-from pullpush.storage.data_origin import has_foreign_data, is_data_copy
+from pullpush.storage.data_origin import has_foreign_data, is_data_copy, is_data_outdated, record_live_head
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.failure_file import remove_outdated_failure_file
 from pullpush.storage.head import MinorityHeadError, read_live_head, read_newest_majority_record, read_stored_head
 from pullpush.storage.record_chain import RecordChain
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
-from pullpush.storage.sources import Source
+from pullpush.storage.sources import NoIntactCopyError, Source
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -80,11 +80,13 @@ class RunReader:
 
     def get_timings(self) -> list[RoundTimings]:
         """Returns the timings that the current source has, in round order and without duplicates."""
-        if isinstance(self._source, ReplicaSource):
-            all_timings = self._thread.run(self._source.read_timings())
-        else:
-            all_timings = [timings for store in self.stores for timings in store.read_timings()]
-        timings_by_round = {timings.round: timings for timings in all_timings}
+
+        async def read_timings(source: Source) -> list[RoundTimings]:
+            if isinstance(source, ReplicaSource):
+                return await source.read_timings()
+            return [timings for store in self.stores for timings in store.read_timings()]
+
+        timings_by_round = {timings.round: timings for timings in self.run_read(read_timings)}
         return [timings_by_round[round_number] for round_number in sorted(timings_by_round)]
 
     async def read_records(self, source: Source, first: int, last: int) -> list[Record]:
@@ -117,8 +119,8 @@ class RunReader:
                 if refresh and isinstance(self._source, ReplicaSource):
                     return self._thread.run(race(read(self._source), self._detect_outage(deadline)))
                 return self._thread.run(read(self._source))
-            except UnavailableError:
-                if time.monotonic() > deadline or not self.config:
+            except UnavailableError as error:
+                if isinstance(error, NoIntactCopyError) or time.monotonic() > deadline or not self.config:
                     raise
             time.sleep(RETRY_SECONDS)
             if refresh:
@@ -166,6 +168,8 @@ class RunReader:
         await self._chain.accept_head(source, head)
         if config := self.config:
             remove_outdated_failure_file(config.path.parent, head.round)
+            if source is self.replicas:
+                record_live_head(config, self.stores, head.round)
         self._head = head
         self._source = source
         return head
@@ -183,7 +187,7 @@ class RunReader:
                 "run.data_directory"
             )
         head, source = read_stored_head(self.stores, is_archive=False)
-        if not head.commit.is_final and is_data_copy(config):
+        if not head.commit.is_final and (is_data_copy(config) or is_data_outdated(config, head.round)):
             raise MinorityHeadError(
                 f"no replica answers, and {directory} is a copy of the servers' data that ends at round {head.round}, "
                 "so the run may have later rounds; start the servers, or name a round"

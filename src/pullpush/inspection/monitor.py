@@ -17,7 +17,7 @@ from pullpush.inspection.console import console, print_message
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.records import Record
-from pullpush.storage.failure_file import read_failure_file, remove_failure_file, write_failure_file
+from pullpush.storage.failure_file import OVERDUE_REASON, read_failure_file, remove_failure_file, write_failure_file
 
 _EVENT_TIMEOUT_SECONDS = 0.05
 _STATUS_INTERVAL_SECONDS = 0.5
@@ -84,6 +84,15 @@ class RunMonitor:
             while True:
                 self._handle_event(self._events.get_nowait())
         return self.head is not previous_head
+
+    def check_failure(self, client: Client) -> None:
+        """Raises RunFailedError if the run has failed. `finish_by` can end the polling before its first status."""
+        if self.is_final:
+            return
+        with contextlib.suppress(UnavailableError):
+            self._handle_event(client.get_status())
+        if (failure := client.get_failure()) not in (None, OVERDUE_REASON):
+            raise RunFailedError(f"the run failed: {failure}")
 
     def _handle_event(self, event: Record | RunStatus | str | Exception) -> None:
         if isinstance(event, Exception):

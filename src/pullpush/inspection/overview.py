@@ -19,6 +19,7 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.failure_file import read_failure_file
 
 STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
+_MIN_FREE_BYTES = 2**20
 
 
 class ReplicaOverview(Struct, frozen=True):
@@ -35,7 +36,7 @@ class Overview(Struct, kw_only=True):
     """What the servers answered. A field is None or empty if its source is down."""
 
     state: str
-    """The leader's state; without a leader `finished`, `failed`, `archived` or `no-leader`."""
+    """The leader's state; without one `finished`, `failed`, `archived`, `no-leader` or `paused` (full disks)."""
     reason: str
     round: int | None = None
     planned_rounds: int | None = None
@@ -82,6 +83,8 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
             overview.remaining_seconds = None
         records = client.get_records(max(head.round - LEFT_OUT_WINDOW, 0), head.round)
         recent = RunStatistics(records, [], sites)
+        if head.membership:
+            overview.site_sizes = dict(Counter(recent.worker_sites))
         if recent.find_left_out_workers():  # Only the timings say when a worker was added.
             window_records = client.get_records(max(head.round - DOWN_WEIGHTED_WINDOW, 0), head.round)
             timed_statistics = RunStatistics.select_rounds(window_records, client.get_timings(), sites)
@@ -116,6 +119,11 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
     health = pending_health.result()
     overview.finish_by = config.run.finish_by
     unreachable = set(health.problems)
+    full_names = sorted(name for name, status in health.replicas.items() if status.free_bytes < _MIN_FREE_BYTES)
+    has_coordinator = any(server.name not in unreachable for server in config.get_servers("coordinator"))
+    if overview.state == "no-leader" and full_names and has_coordinator:  # The commit log shares their disks.
+        overview.state = "paused"
+        overview.reason = f"the disk of {', '.join(full_names)} is full, and {overview.reason}"
     if leader := overview.leader:
         overview.state = leader.state
         overview.reason = leader.reason

@@ -48,7 +48,7 @@ class RunStatistics:
     records: list[Record]
     timings: list[RoundTimings]
     known_sites: list[str]
-    """By worker index; empty without a cluster file."""
+    """By worker index, for records without a membership; empty without a cluster file."""
 
     @classmethod
     def read_all_rounds(cls, client: Client, known_sites: list[str]) -> "RunStatistics":
@@ -71,6 +71,8 @@ class RunStatistics:
     @cached_property
     def worker_sites(self) -> list[str]:
         """The site of every worker that the run has had."""
+        if self.records and (membership := self.records[-1].membership):
+            return [site for site, count in membership.site_runs for _ in range(count)]
         counts = [timing.worker_count for timing in self.timings]
         counts += [contribution.worker + 1 for record in self.rounds for contribution in record.sealed]
         return self.known_sites + ["unknown"] * (max(counts, default=0) - len(self.known_sites))

@@ -2,12 +2,16 @@
 
 import contextlib
 import socket
+from collections.abc import Sequence
 from pathlib import Path
 
 from pullpush.config import Config
 from pullpush.files import write_durably
+from pullpush.storage.store import Store
 
 _RUN_ID_FILE_NAME = "run.id"
+_LIVE_ROUND_FILE_NAME = "live-round"
+_LOCAL_ADDRESS = "local"
 
 
 def _get_server_file(config: Config, host: str, suffix: str) -> Path:
@@ -17,9 +21,51 @@ def _get_server_file(config: Config, host: str, suffix: str) -> Path:
 def record_origin(config: Config, host: str) -> None:
     """Stores the inode of the lock file of `pullpush server`. A rename keeps the inode, and a copy does not."""
     path = _get_server_file(config, host, "origin")
+    address_path = _get_server_file(config, host, "address")
     with contextlib.suppress(OSError):  # Servers must start on a full disk too.
         path.unlink(missing_ok=True)
+        address_path.unlink(missing_ok=True)
         write_durably(path, [str(_get_server_file(config, host, "lock").stat().st_ino).encode()])
+        write_durably(address_path, [_resolve_location(host).encode()])
+
+
+def _resolve_location(host: str) -> str:
+    """Returns whether `host` is this machine or else, as behind NAT, its addresses. Raises OSError if it has none."""
+    entries = socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM)
+    for family, kind, _, _, address in entries:
+        with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
+            probe.bind(address)
+            return _LOCAL_ADDRESS
+    return " ".join(sorted({str(address[0]) for *_, address in entries}))
+
+
+def record_live_head(config: Config, stores: Sequence[Store], head_round: int) -> None:
+    """Records it if the replicas that answered with `head_round` use other directories than `stores`."""
+    path = config.resolve_path(config.run.data_directory, _LIVE_ROUND_FILE_NAME)
+    if not stores or has_foreign_data(config):
+        return
+    with contextlib.suppress(OSError):
+        if any(store.get_path(head_round, "record").exists() for store in stores):
+            path.unlink(missing_ok=True)
+        elif any(store.rounds_directory.is_dir() for store in stores) and _read_live_round(path) < head_round:
+            write_durably(path, [str(head_round).encode()])
+
+
+def _read_live_round(path: Path) -> int:
+    with contextlib.suppress(OSError, ValueError):
+        return int(path.read_bytes())
+    return -1
+
+
+def is_data_outdated(config: Config, last_round: int) -> bool:
+    """Returns whether the run has moved: a reader saw a later round, or the host's name leads to another machine."""
+    if _read_live_round(config.resolve_path(config.run.data_directory, _LIVE_ROUND_FILE_NAME)) > last_round:
+        return True
+    host = config.get_servers("replica")[0].host
+    with contextlib.suppress(OSError):
+        recorded = _get_server_file(config, host, "address").read_text(errors="replace")
+        return _resolve_location(host) not in (recorded, _LOCAL_ADDRESS)
+    return False
 
 
 def is_data_copy(config: Config) -> bool:

@@ -11,8 +11,8 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import TRANSIENT_ERRORS, start_task, try_each
-from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task, try_each
+from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import compute_hash
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
@@ -20,7 +20,7 @@ from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Commit, Record, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
-from pullpush.storage.sources import RECORD_BATCH_SIZE, Source, check_parent
+from pullpush.storage.sources import RECORD_BATCH_SIZE, NoIntactCopyError, Source, check_parent
 from pullpush.transport.client import Transport
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
@@ -66,6 +66,7 @@ class ReplicaSource(Source):
     async def read_from_any(self, read: Callable[[str], Awaitable[_Result]]) -> _Result:
         """Returns `read(name)` for the first replica for which it raises no transient error."""
         names = self.list_replicas()
+        damaged_names = []
 
         async def read_from(name: str) -> _Result:
             try:
@@ -74,11 +75,19 @@ class ReplicaSource(Source):
                     if self._failed_at.get(name) != failed_at and name != names[-1]:
                         raise UnavailableError(f"{name} failed while this read was queued")
                     return await read(name)
-            except TRANSIENT_ERRORS:
-                self.record_failure(name)
+            except TRANSIENT_ERRORS as error:
+                if isinstance(error, RefusedError) and error.reason == "damaged":
+                    damaged_names.append(name)
+                else:
+                    self.record_failure(name)
                 raise
 
-        return await try_each(names, read_from)
+        try:
+            return await try_each(names, read_from)
+        except UnavailableError as error:
+            if names and damaged_names == names:
+                raise NoIntactCopyError(f"no replica has an intact copy: {error}") from None
+            raise
 
     async def fetch(self, path: str, body: bytes = b"", is_valid: Callable[[Bytes], bool] | None = None) -> Bytes:
         """Returns the first valid reply to a request."""
@@ -123,9 +132,20 @@ class ReplicaSource(Source):
         return await self.fetch(routes.SNAPSHOT.get_path(commit.round, commit.attempt, index))
 
     async def read_timings(self) -> list[RoundTimings]:
-        """Returns what every reachable replica has, duplicates included."""
-        replies = await self._call_replicas(routes.TIMINGS, None)
-        return [timings for reply in replies.values() for timings in reply]
+        """Returns what every reachable replica has, duplicates included. Raises UnavailableError if none answers."""
+        causes = []
+
+        async def read_from(name: str) -> list[RoundTimings]:
+            try:  # The reply grows with the run, so only a wait for data has a timeout.
+                return await self._transport.call(name, routes.TIMINGS, None, idle_seconds=STATUS_TIMEOUT_SECONDS)
+            except TRANSIENT_ERRORS as error:
+                causes.append(str(error))
+                return []
+
+        replies = await gather_all(map(read_from, self.list_replicas()))
+        if replies and len(causes) == len(replies):
+            raise UnavailableError(f"no replica returns the timings: {'; '.join(causes)}")
+        return [timings for reply in replies for timings in reply]
 
     async def read_view(
         self, min_round: int | None = None, is_enough: Callable[[ReplicaView], bool] = lambda view: False

@@ -22,6 +22,10 @@ _READ_AHEAD_BYTES = 64 * 2**20
 _MAX_READ_AHEAD_ROUNDS = 16
 
 
+class NoIntactCopyError(IntegrityError, UnavailableError):
+    """Every copy of a file is missing or damaged. A caller that waits through outages waits for a restored copy too."""
+
+
 class Source(ABC):
     """Reads raise a transient error if the data is not available intact."""
 
@@ -55,7 +59,7 @@ class Source(ABC):
     async def load_newest_snapshot(self, state: ModelState, round_number: int) -> int:
         """Loads the newest readable snapshot that is not after `round_number`, and returns its round."""
         slicing = state.slicing
-        causes = []
+        errors = []
         for snapshot_round in range(slicing.get_snapshot_round(round_number), -1, -slicing.manifest.snapshot_interval):
             # A replay from an older snapshot needs this record too. Its error ends the search if no replica answers.
             commit = (await self.read_record(snapshot_round)).commit
@@ -63,8 +67,9 @@ class Source(ABC):
                 await self.load_snapshot(state, commit)
                 return snapshot_round
             except TRANSIENT_ERRORS as error:
-                causes.append(str(error))
-        raise UnavailableError("; ".join(causes))
+                errors.append(error)
+        is_damaged = all(isinstance(error, IntegrityError) for error in errors)
+        raise (NoIntactCopyError if is_damaged else UnavailableError)("; ".join(map(str, errors)))
 
     async def iterate_aggregates(self, slicing: Slicing, commits: Sequence[Commit]) -> AsyncIterator[list[Bytes]]:
         """Yields the aggregate of each commit, reading ahead so that round trips and disk reads overlap."""

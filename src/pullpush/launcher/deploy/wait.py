@@ -22,4 +22,5 @@ def wait_for_run(cluster_file: Path) -> dict[str, Any]:
             check_output_files(cluster_file.parent, records)  # Now, so that a conflict is not reported hours later.
             while not monitor.is_final and not monitor.is_overdue:
                 monitor.poll()
+            monitor.check_failure(client)
         return write_run_outputs(client, cluster_file.parent, {})

@@ -1,9 +1,11 @@
 """The requests that read a replica's stored rounds."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from pullpush.algorithm.kernels import Bytes
+from pullpush.concurrency import TRANSIENT_ERRORS
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.files import read_checked
 from pullpush.protocol import routes
@@ -13,6 +15,20 @@ from pullpush.server.replica.chain import Chain
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.sources import RECORD_BATCH_SIZE, Source
 from pullpush.transport.service import Call, Service
+
+_Result = TypeVar("_Result")
+
+
+async def _report_damage(call: Call, read: Awaitable[_Result]) -> _Result:
+    """A read of a stored round fails only if the local copy is damaged and no peer could replace it."""
+    try:
+        return await read
+    except TRANSIENT_ERRORS as error:
+        if call.peer.role == "replica":
+            raise
+        raise RefusedError(
+            "damaged", f"the replica's copy is missing or damaged, and its repair failed ({error})"
+        ) from None
 
 
 class ReplicaReads:
@@ -43,7 +59,7 @@ class ReplicaReads:
     async def _open_blob(self, call: Call) -> tuple[Source, Commit, int]:
         round_number, attempt, index = call.parse_blob()
         source = await self._open_source(call, round_number)
-        commit = (await source.read_record(round_number)).commit
+        commit = (await _report_damage(call, source.read_record(round_number))).commit
         if commit.attempt != attempt:
             raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
         return source, commit, index
@@ -56,7 +72,7 @@ class ReplicaReads:
         status = self._get_status()
         if status.is_diverged or not (status.is_ready or call.peer.role == "replica"):
             raise UnavailableError(status.problem or "catching up")
-        return await (await self._open_source(call, last)).read_records(first, last)
+        return await _report_damage(call, (await self._open_source(call, last)).read_records(first, last))
 
     async def _handle_aggregate(self, call: Call) -> Bytes:
         round_number, attempt, index = call.parse_blob()
@@ -68,7 +84,7 @@ class ReplicaReads:
         source, commit, index = await self._open_blob(call)
         if index >= len(commit.aggregate_hashes):
             raise RefusedError("not-found", f"round {commit.round} has no slice {index}")
-        return await source.read_aggregate_slice(self._chain.slicing, commit, index)
+        return await _report_damage(call, source.read_aggregate_slice(self._chain.slicing, commit, index))
 
     async def _read_slicing(self) -> Slicing:
         manifest = (await self._chain.source.local.read_record(0)).manifest
@@ -86,7 +102,7 @@ class ReplicaReads:
             raise RefusedError("not-found", f"round {commit.round} has no snapshot part {index}")
         if commit.round >= self._chain.head_round - 1:
             await self._chain.wait_for_snapshot()
-        return await source.read_snapshot_part(commit, index)
+        return await _report_damage(call, source.read_snapshot_part(commit, index))
 
     async def _handle_filter(self, call: Call) -> Bytes:
         round_number, attempt, _ = call.parse_blob()

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Callable
 from typing import NoReturn
 
+from pullpush.errors import UnavailableError
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
 
@@ -22,7 +23,7 @@ async def copy_missing_timings(store: Store, peers: ReplicaSource, get_head_roun
         if last_round <= checked_round:
             continue
         poll_seconds = min(1.2 * poll_seconds, _MAX_POLL_SECONDS)
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, UnavailableError):
             stored_rounds = {timings.round for timings in await asyncio.to_thread(store.read_timings)}
             if missing_rounds := set(range(checked_round + 1, last_round + 1)) - stored_rounds:
                 if not (copies := {timings.round: timings for timings in await peers.read_timings()}):
