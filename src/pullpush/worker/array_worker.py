@@ -23,7 +23,13 @@ from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
 from pullpush.worker.committed_model import CommittedModel
 from pullpush.worker.connection import Connection
-from pullpush.worker.environment import INITIAL_MODEL_VARIABLE, load_worker_config, resolve_worker_index
+from pullpush.worker.correction_files import CorrectionFiles
+from pullpush.worker.environment import (
+    INITIAL_MODEL_VARIABLE,
+    load_worker_config,
+    resolve_worker_index,
+    select_worker_state_directory,
+)
 from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
@@ -121,6 +127,7 @@ class ArrayWorker:
             value[:] = committed.state.channel_values[name]
         if head.is_final:
             self.parameters[:] = committed.state.parameters
+            self._correction_files.remove_files()
             return None
         self._consensus.begin_round(committed.state.parameters, head.spread)
         is_consecutive = self._round is not None and self._round.number == head.round
@@ -191,6 +198,8 @@ class ArrayWorker:
         if is_included:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
             record_contribution()
+            if self.algorithm.drift_gain:
+                self._correction_files.save_correction(current.number)
             return Outcome(True)
         self._send_report(WorkerReport("verified", verified_round, discarded_seconds=train_seconds))
         return Outcome(False, refusal or "late")
@@ -217,6 +226,9 @@ class ArrayWorker:
         self.parameters = self._consensus.local
         self.start = self._consensus.start
         self.correction = self._consensus.correction
+        directory = select_worker_state_directory(self.config) / "corrections"
+        self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction)
+        self._correction_files.load_correction(self.verified_commit.round)
         state = self._committed.state
         self.channel_values = {name: np.zeros_like(value) for name, value in state.channel_values.items()}
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""

@@ -1,14 +1,18 @@
-"""What a launcher passes to a worker process in environment variables."""
+"""What a launcher passes to a worker process in environment variables, and where workers keep their files."""
 
+import contextlib
 import os
 from os import PathLike
+from pathlib import Path
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from pullpush.files import create_directory
 
 CLUSTER_FILE_VARIABLE = "PULLPUSH_CLUSTER_FILE"
 WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"
 INITIAL_MODEL_VARIABLE = "PULLPUSH_INITIAL_MODEL_OUTPUT"
+FALLBACK_DIRECTORY_NAME = "data"
 
 
 def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Config:
@@ -29,3 +33,11 @@ def resolve_worker_index(config: Config, index: int | None) -> int:
     if not text.isdecimal() or int(text) >= config.worker_count:
         raise ConfigError(f"{config.path}: worker indices are 0 to {config.worker_count - 1}, not {text}")
     return int(text)
+
+
+def select_worker_state_directory(config: Config) -> Path:
+    """Returns the directory of the workers' files. `run.data_directory` may be on a disk that only the servers have."""
+    directory = config.resolve_path(config.run.data_directory)
+    with contextlib.suppress(OSError):
+        create_directory(directory)
+    return directory if os.access(directory, os.W_OK) else config.resolve_path(FALLBACK_DIRECTORY_NAME)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, WorkerConfigError
-from pullpush.files import create_directory, write_durably
+from pullpush.files import write_durably
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
@@ -34,9 +34,9 @@ from pullpush.logs import log_event
 from pullpush.storage.data_origin import record_origin
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
+from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
 
 _LISTED_HOST_COUNT = 8
-_FALLBACK_DIRECTORY_NAME = "data"
 
 
 def select_host(config: Config, host: str | None) -> str:
@@ -112,7 +112,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             return False
         return is_worker_needed(config.path, indices_by_name[name])
 
-    state_directory = _select_worker_state_directory(config)
+    state_directory = select_worker_state_directory(config)
     with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
         for process in processes.values():
             process.collect_config_errors(state_directory)
@@ -127,7 +127,7 @@ def stop_host(config: Config, host: str | None) -> list[str]:
     host = select_host(config, host)
     data_directory = config.resolve_path(config.run.data_directory)
     names_by_path = {
-        _get_lock_path(config.resolve_path(_FALLBACK_DIRECTORY_NAME), host, "workers"): "workers",
+        _get_lock_path(config.resolve_path(FALLBACK_DIRECTORY_NAME), host, "workers"): "workers",
         **{_get_lock_path(data_directory, host, name): name for name in ("workers", "server")},
     }
     return [name for path, name in names_by_path.items() if os.path.exists(path) and stop_lock_holder(path)]
@@ -158,14 +158,6 @@ def _check_worker_credentials(config: Config, host: str, indices: Sequence[int])
 
 def _get_lock_path(directory: Path, host: str, command_name: str) -> Path:
     return directory / f"{command_name}-{host}.lock"
-
-
-def _select_worker_state_directory(config: Config) -> Path:
-    """Returns where `workers` keeps its lock. `run.data_directory` may be on a disk that only the servers have."""
-    directory = config.resolve_path(config.run.data_directory)
-    with contextlib.suppress(OSError):
-        create_directory(directory)
-    return directory if os.access(directory, os.W_OK) else config.resolve_path(_FALLBACK_DIRECTORY_NAME)
 
 
 def _claim_data_directory(config: Config) -> None:

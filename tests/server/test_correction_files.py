@@ -1,0 +1,89 @@
+"""A restarted worker keeps its drift correction."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from harness.clusters import start_array_cluster
+from pullpush import ArrayWorker
+from pullpush.algorithm.codec import SEGMENT_BLOCKS
+from pullpush.algorithm.kernels import BLOCK_SIZE
+from pullpush.config import RunSettings
+from pullpush.worker.correction_files import CorrectionFiles
+
+TENSORS = {"weight": np.zeros(512, np.float32)}
+VALUE_COUNT = (SEGMENT_BLOCKS + 1) * BLOCK_SIZE
+
+
+def train_rounds(cluster, round_count):
+    """Starts two workers with opposite gradients and a common one. Returns their final corrections."""
+
+    def train_worker(worker):
+        for _ in range(round_count):
+            worker.begin_round()
+            worker.parameters += (3, -1)[worker.index] + worker.correction
+            assert worker.finish_round(10, 1.0).is_included
+        worker.begin_round()
+        return worker.correction.copy()
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as executor:
+        workers = [stack.enter_context(ArrayWorker(TENSORS, cluster.config.path, index=index)) for index in range(2)]
+        return list(executor.map(train_worker, workers))
+
+
+def test_restart_before_the_last_round_does_not_change_the_corrections(tmp_path):
+    run = RunSettings(rounds=5, local_steps=10, quorum=2)
+    with start_array_cluster(tmp_path / "uninterrupted", TENSORS, run, worker_count=2) as cluster:
+        expected = train_rounds(cluster, 5)
+    with start_array_cluster(tmp_path / "restarted", TENSORS, run, worker_count=2) as cluster:
+        train_rounds(cluster, 4)
+        assert np.abs(expected).min() > 1
+        np.testing.assert_allclose(train_rounds(cluster, 1), expected, rtol=0.01)
+        assert list(cluster.config.get_data_directory("corrections").iterdir()) == []
+
+
+def save_rounds(directory, round_numbers):
+    """Continues from the stored files, and stores a correction that is filled with each round number."""
+    correction = np.zeros(VALUE_COUNT, np.float32)
+    files = CorrectionFiles(directory, "run", 0, correction)
+    files.load_correction(round_numbers[0] - 1)
+    for round_number in round_numbers:
+        correction[:] = round_number
+        files.save_correction(round_number)
+
+
+def load_round(directory, head_round, run_id="run"):
+    correction = np.zeros(VALUE_COUNT, np.float32)
+    CorrectionFiles(directory, run_id, 0, correction).load_correction(head_round)
+    (value,) = np.unique(correction.round())
+    return value
+
+
+@pytest.mark.parametrize("round_count", [3, 4])
+def test_files_hold_the_last_two_rounds_also_across_a_restart(tmp_path, round_count):
+    save_rounds(tmp_path, range(1, round_count))
+    save_rounds(tmp_path, [round_count])
+    actual = [load_round(tmp_path, round_count + offset) for offset in (5, 0, -1, -2)]
+    assert actual == [round_count, round_count, round_count - 1, 0]
+
+
+@pytest.mark.parametrize("size", [0, 3, 1000])
+def test_interrupted_write_leaves_the_previous_round(tmp_path, size):
+    save_rounds(tmp_path, [1, 2])
+    path = tmp_path / "worker-0.1"
+    path.write_bytes(path.read_bytes()[:size])
+    assert load_round(tmp_path, 2) == 1
+
+
+def test_correction_of_another_run_is_ignored(tmp_path):
+    save_rounds(tmp_path, [1, 2])
+    assert load_round(tmp_path, 2, "another run") == 0
+
+
+def test_unwritable_directory_gives_one_warning(tmp_path, caplog):
+    (tmp_path / "file").touch()
+    save_rounds(tmp_path / "file" / "corrections", [1, 2])
+    assert len(caplog.records) == 1
+    assert "cannot store the drift correction" in caplog.text
