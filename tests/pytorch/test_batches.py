@@ -95,3 +95,35 @@ def test_loader_without_batches_is_an_error(past_step_count):
     for loader in ([], DataLoader(VALUES, 500, drop_last=True), iter([[1], [2]])):
         with pytest.raises(ConfigError, match="gave no batch"):
             take_values(loader, past_step_count, batch_count=5)
+
+
+@pytest.mark.parametrize("get_attribute", [dict.get, dict.__getitem__])
+def test_wrapper_may_hold_a_dict_with_attribute_access(get_attribute):
+    loader = Prefetcher(DataLoader(VALUES, 10))
+    loader.config = type("AttributeDict", (dict,), {"__getattr__": get_attribute})(device="cpu")
+    assert take_values(loader, past_step_count=5, batch_count=1) == VALUES[50:60]
+
+
+class CustomSampler:
+    def __init__(self, create_indices):
+        self.create_indices = create_indices
+
+    def __iter__(self):
+        return iter(self.create_indices())
+
+    def __len__(self):
+        return 200
+
+
+def test_custom_sampler_that_shuffles_loads_no_batch_to_skip_it():
+    loaded_batches = []
+    sampler = CustomSampler(lambda: torch.randperm(200).tolist())
+    next(repeat_batches(DataLoader(VALUES, 10, sampler=sampler, collate_fn=loaded_batches.append), 0, 15))
+    assert len(loaded_batches) == 1
+
+
+def test_custom_sampler_in_fixed_order_skips_until_the_timeout(monkeypatch):
+    loader = DataLoader(VALUES, 10, sampler=CustomSampler(lambda: VALUES))
+    assert take_values(loader, past_step_count=35, batch_count=1) == VALUES[150:160]
+    monkeypatch.setattr("pullpush.worker.torch.batches._MAX_SKIP_SECONDS", 0)
+    assert take_values(loader, past_step_count=35, batch_count=1) == VALUES[10:20]

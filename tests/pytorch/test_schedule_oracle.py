@@ -2,6 +2,7 @@
 
 import copy
 import math
+import pickle
 
 import pytest
 import torch
@@ -94,6 +95,78 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
         for step in range(LOCAL_STEPS):
             schedule.begin_step(step)
             assert get_options(optimizer) == pytest.approx(expected[schedule_round * LOCAL_STEPS + step], rel=1e-9)
+
+
+def load_finished_optimizer(learning_rate):
+    optimizer = create_optimizer()
+    optimizer.param_groups[0].update(lr=learning_rate, initial_lr=0.1)
+    return optimizer
+
+
+def list_rates(optimizer, scheduler, count):
+    rates = []
+    for _ in range(count):
+        rates.append(get_options(optimizer)[0])
+        scheduler.step()
+    return rates
+
+
+@pytest.mark.parametrize("name", ["cosine", "step", "exponential", "polynomial", "chained", "lambda"])
+def test_rate_that_the_script_lowers_before_its_scheduler_is_kept(name):
+    optimizer = load_finished_optimizer(0.00317)
+    expected = list_rates(optimizer, SCHEDULERS[name](optimizer), STEP_COUNT)
+    for schedule_round in (0, 10):
+        optimizer = load_finished_optimizer(0.00317)
+        schedule = Schedule(optimizer, SCHEDULERS[name](optimizer), "step", ROUNDS, LOCAL_STEPS)
+        schedule.begin_round(schedule_round)
+        assert get_options(optimizer)[0] == pytest.approx(expected[schedule_round * LOCAL_STEPS])
+
+    restarted_optimizer = create_optimizer()
+    restarted_optimizer.load_state_dict(optimizer.state_dict())
+    Schedule(restarted_optimizer, SCHEDULERS[name](restarted_optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(11)
+    assert get_options(restarted_optimizer)[0] == pytest.approx(expected[11 * LOCAL_STEPS])
+
+
+@pytest.mark.parametrize("unit", [None, "step"])
+def test_lowered_rate_that_a_restart_would_take_for_a_checkpoint_is_refused_in_round_1(unit):
+    optimizer = load_finished_optimizer(0.025)
+    with pytest.raises(ConfigError, match="initial_lr"):
+        Schedule(optimizer, SCHEDULERS["step"](optimizer), unit, ROUNDS, LOCAL_STEPS).begin_round(0)
+
+
+def test_optimizer_checkpoint_from_inside_round_1_starts_at_the_first_rate():
+    optimizer = load_finished_optimizer(0.1 * 0.99**7)
+    Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
+    assert get_options(optimizer)[0] == 0.1
+
+
+@pytest.mark.parametrize("wrap_rate", [float, lambda rate: [rate]])
+def test_scheduler_with_its_own_step_may_define_get_lr_as_an_accessor(wrap_rate):
+    class WarmUp(schedulers.LRScheduler):
+        def step(self):
+            self.last_epoch += 1
+            self.optimizer.param_groups[0]["lr"] = 0.1 * min((self.last_epoch + 1) / 10, 1)
+
+        def get_lr(self):
+            return wrap_rate(get_options(self.optimizer)[0])
+
+    optimizer = create_optimizer()
+    Schedule(optimizer, WarmUp(optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
+    assert get_options(optimizer)[0] == pytest.approx(0.01)
+
+
+@pytest.mark.parametrize("create_copy", [copy.deepcopy, lambda scheduler: pickle.loads(pickle.dumps(scheduler))])
+@pytest.mark.parametrize("name", ["cosine", "sequential"])
+def test_copy_of_a_scheduler_in_use_has_the_original_class_and_steps(name, create_copy):
+    optimizer = create_optimizer()
+    expected = list_rates(optimizer, SCHEDULERS[name](optimizer), LOCAL_STEPS + 3)
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS[name](optimizer)
+    original_class = type(scheduler)
+    Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS).begin_round(1)
+    duplicate = create_copy(scheduler)
+    assert type(duplicate) is original_class
+    assert list_rates(duplicate.optimizer, duplicate, 3) == pytest.approx(expected[LOCAL_STEPS:])
 
 
 def test_scheduler_that_is_stepped_after_every_fifth_step_is_refused():

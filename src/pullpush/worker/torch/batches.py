@@ -25,20 +25,27 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
     its length. Epochs are numbered from `past_step_count`, so that `set_epoch` does not repeat an earlier order.
     """
     components: list[Any] = []
+    custom_samplers: list[Any] = []
     is_shuffled = False
     for part in _list_loaders(loader):
         batch_sampler = getattr(part, "batch_sampler", None)
         sampler = getattr(batch_sampler, "sampler", getattr(part, "sampler", None))
         components += [part, sampler, batch_sampler, getattr(part, "dataset", None)]
         is_shuffled |= hasattr(sampler, "generator") or bool(getattr(sampler, "shuffle", False))
+        if _is_custom_sampler(sampler) or _is_custom_sampler(batch_sampler):
+            custom_samplers.append(sampler if batch_sampler is None else batch_sampler)
     skipped_count = 0
     resumed_stream = None
     if past_step_count > 0:
         _reseed_generators(components, [worker_index, past_step_count])
         if (length := _get_length(loader)) is not None:
-            # Skipping is harmless if an unknown sampler shuffles.
-            if not is_shuffled:
-                skipped_count = past_step_count % max(length, 1)
+            position = past_step_count % max(length, 1)
+            if not is_shuffled and not custom_samplers:
+                skipped_count = position
+            elif not is_shuffled and all(
+                _has_fixed_start(part, components, past_step_count) for part in custom_samplers
+            ):
+                resumed_stream = _skip_stream(loader, position)  # An endless sampler can claim any length.
         elif not isinstance(loader, Iterator) and _has_fixed_start(loader, components, past_step_count):
             resumed_stream = _skip_stream(loader, past_step_count)
     for epoch in itertools.count(past_step_count):
@@ -62,14 +69,20 @@ def _list_loaders(loader: object) -> list[object]:
         if isinstance(wrapper, DataLoader):
             continue
         for value in getattr(wrapper, "__dict__", {}).values():
-            if isinstance(value, Iterable) and hasattr(value, "__dict__") and id(value) not in map(id, loaders):
+            # A configuration with attribute access is a mapping, and seems to have every attribute.
+            is_loader = isinstance(value, Iterable) and not isinstance(value, Mapping) and hasattr(value, "__dict__")
+            if is_loader and id(value) not in map(id, loaders):
                 loaders.append(value)
     return loaders
 
 
+def _is_custom_sampler(sampler: object) -> bool:
+    return isinstance(sampler, Iterable) and not type(sampler).__module__.startswith(("torch.", "builtins"))
+
+
 def _set_epoch(components: list[Any], epoch: int) -> None:
     for component in components:
-        if hasattr(component, "set_epoch"):
+        if callable(getattr(component, "set_epoch", None)):
             component.set_epoch(epoch)
         if isinstance(component, DataLoader) and hasattr(component.dataset, "set_epoch"):
             component._iterator = None  # Persistent workers keep their copies of the dataset, so they must restart.

@@ -1,9 +1,11 @@
 """Makes the learning rate a function of the committed round, so that joiners and partial workers agree."""
 
+import contextlib
 import copy
+import inspect
 import math
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import Any
 
@@ -56,7 +58,11 @@ class Schedule:
         if scheduler:
             # An instance attribute would end up in the scheduler's state dict, so `step` is replaced in a subclass.
             base_class = self._scheduler_class
-            scheduler.__class__ = type(base_class.__name__, (base_class,), {"step": self._count_call})
+            members = {
+                "step": self._count_call,
+                "__reduce_ex__": lambda instance, _: (object.__new__, (base_class,), instance.__getstate__()),
+            }
+            scheduler.__class__ = type(base_class.__name__, (base_class,), members)
 
     def close(self) -> None:
         """Restores the scheduler's own `step` method."""
@@ -71,14 +77,13 @@ class Schedule:
             return
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = _get_position(self._scheduler)
-            _restore_rates(self._scheduler)
+            self._adopt_rates(self._scheduler, schedule_round)
         self._schedule_round = schedule_round
         position = schedule_round * self._get_round_length()
         if position < self._position and self._round_state:
             self._restore_round_state(self._scheduler)
         self._check_position()
-        with warnings.catch_warnings():
-            warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+        with _ignore_order_warning():
             if position < self._position and self._unit:
                 self._rewind_scheduler(self._scheduler, position)
             self._advance_scheduler(position)
@@ -132,10 +137,52 @@ class Schedule:
             self._advance_scheduler(self._schedule_round * self._local_steps + step_count)
         self._record_rates()
 
+    def _adopt_rates(self, scheduler: LRScheduler, schedule_round: int) -> None:
+        """Undoes the decay in an optimizer's checkpoint of this run, but keeps rates that the script has assigned."""
+        groups = self._optimizer.param_groups
+        script_rates = _read_rates(self._optimizer)
+        _restore_rates(scheduler)
+        first_rates = _read_rates(self._optimizer)
+        if self._position > 0 or _are_close(script_rates, first_rates):
+            return
+        probe_rates = _compute_first_rates(scheduler, [rate + 1 for rate in first_rates])
+        if probe_rates is None or _are_close(probe_rates, first_rates):
+            return  # The scheduler does not derive a rate from the last.
+        # Constructing a warm-up scales the rates that the optimizer had.
+        base_rates = [
+            rate * float(group.get("initial_lr", first)) / first if first else rate
+            for group, rate, first in zip(groups, script_rates, first_rates, strict=True)
+        ]
+        position = self._find_rates(scheduler, [script_rates, base_rates])
+        if position is None:
+            _assign_rates(self._optimizer, script_rates)
+            for group, rate in zip(groups, base_rates, strict=True):
+                group["initial_lr"] = rate  # A later checkpoint is then a point of this schedule.
+        elif schedule_round == 0 and (self._unit != "step" or position > self._local_steps):
+            raise ConfigError(
+                f"the optimizer starts at the learning rates {script_rates}, which a schedule from its initial_lr has "
+                f"at position {position:,}, so a restarted worker would take them for a checkpoint of this run; set "
+                'both group["lr"] and group["initial_lr"] to the intended rate before creating the scheduler'
+            )
+
+    def _find_rates(self, scheduler: LRScheduler, candidates: list[list[float]]) -> int | None:
+        """Returns the first position in the run at which the optimizer's rates equal one of `candidates`."""
+        self._save_round_state(scheduler)
+        run_length = self._rounds * (1 if self._unit == "round" else self._local_steps)
+        position = None
+        # A scheduler that is sized in rounds can fail beyond its end.
+        with _ignore_order_warning(), contextlib.suppress(ArithmeticError, LookupError, ValueError):
+            while position is None and self._position < run_length:
+                self._advance_scheduler(self._position + 1)
+                if any(_are_close(rates, _read_rates(self._optimizer)) for rates in candidates):
+                    position = self._position
+        self._restore_round_state(scheduler)
+        return position
+
     def _rewind_scheduler(self, scheduler: LRScheduler, position: int) -> None:
         """Replays a checkpointed scheduler from 0 to `position`, and checks that it reaches the checkpoint's rates."""
         saved_position = self._position
-        saved_rates = [get_learning_rate(group) for group in self._optimizer.param_groups]
+        saved_rates = _read_rates(self._optimizer)
         for part in _list_parts(scheduler):
             part.last_epoch, part._step_count = 0, 1
             if isinstance(part, CosineAnnealingWarmRestarts):
@@ -216,6 +263,30 @@ def _create_scheduler(optimizer: torch.optim.Optimizer, function: Callable[[int]
     return LambdaLR(optimizer, lambda position: function(position)) if function else None
 
 
+@contextlib.contextmanager
+def _ignore_order_warning() -> Iterator[None]:
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Detected call of `lr_scheduler.step")
+        yield
+
+
+def _read_rates(optimizer: torch.optim.Optimizer) -> list[float]:
+    return [get_learning_rate(group) for group in optimizer.param_groups]
+
+
+def _assign_rates(optimizer: torch.optim.Optimizer, rates: list[Any]) -> None:
+    for group, rate in zip(optimizer.param_groups, rates, strict=False):
+        if isinstance(group["lr"], torch.Tensor):
+            group["lr"].fill_(rate)
+        else:
+            group["lr"] = rate
+
+
+def _are_close(first_rates: list[Any], second_rates: list[Any]) -> bool:
+    """The tolerance is far below the difference between two steps of a long schedule."""
+    return all(math.isclose(*pair, rel_tol=1e-11) for pair in zip(first_rates, second_rates, strict=False))
+
+
 def _read_options(group: dict[str, Any]) -> dict[str, float]:
     """Returns the options that scripts schedule. Some optimizers keep their own state under other keys."""
     values = {name: group.get(name) for name in ("momentum", "weight_decay")}
@@ -241,21 +312,19 @@ def _restore_rates(scheduler: LRScheduler) -> None:
 
     They differ if the script has loaded a checkpoint of only one of the two.
     """
-    groups = scheduler.optimizer.param_groups
     rates = _compute_first_rates(scheduler) if _get_position(scheduler) == 0 else None
     if rates is None:
         # The `step` of a subclass need not maintain `_last_lr`.
         is_current = _get_position(scheduler) == 0 or not _has_custom_step(scheduler)
         rates = getattr(scheduler, "_last_lr", []) if is_current else []
-    for group, rate in zip(groups, rates, strict=False):
-        if isinstance(group["lr"], torch.Tensor):
-            group["lr"].fill_(rate)
-        else:
-            group["lr"] = rate
+    _assign_rates(scheduler.optimizer, rates)
 
 
 def _has_custom_step(scheduler: LRScheduler) -> bool:
-    owners = [base for base in type(scheduler).__mro__[1:] if "step" in vars(base)]  # The first is Schedule's.
+    # Schedule's own `step` is a bound method.
+    owners = [
+        base for base in type(scheduler).__mro__ if "step" in vars(base) and not inspect.ismethod(vars(base)["step"])
+    ]
     return owners[0].__module__ != LRScheduler.__module__
 
 
@@ -269,7 +338,7 @@ def _compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None)
             if (rates := _compute_first_rates(part, rates)) is None:
                 break
         return rates
-    if len(_list_parts(scheduler)) > 1 or type(scheduler).get_lr is LRScheduler.get_lr:
+    if len(_list_parts(scheduler)) > 1 or _has_custom_step(scheduler) or type(scheduler).get_lr is LRScheduler.get_lr:
         return None
     duplicate: Any = copy.copy(scheduler)
     initial_groups = [group | {"lr": rate} for group, rate in zip(groups, rates, strict=True)]
