@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.linear_algebra import multiply_arrays
 
 _RIDGE = 0.3  # relative to a row's squared norm
 _ITERATION_COUNT = 5  # within 3% of the exact solution, whose cost is cubic in the worker count
@@ -23,13 +24,13 @@ def compute_residuals(gram: Floats, coefficients: Floats, is_regressor: NDArray[
     penalties = _RIDGE * np.maximum(gram.diagonal(), median)
     # The constant keeps the sum of a fit's coefficients near the bias's. Otherwise any group is minus the other rows.
     gram = gram + median
-    products = coefficients @ gram
+    products = multiply_arrays(coefficients, gram)
     squared_residuals = (products * coefficients).sum(axis=1)
     gradients = products * is_regressor
     directions = gradients / penalties
     squared_norms = (gradients * directions).sum(axis=1)
     for _ in range(_ITERATION_COUNT):
-        products = (directions @ gram + penalties * directions) * is_regressor
+        products = (multiply_arrays(directions, gram) + penalties * directions) * is_regressor
         step_sizes = squared_norms / np.maximum((directions * products).sum(axis=1), 1e-20)
         squared_residuals -= step_sizes * squared_norms
         gradients -= step_sizes[:, None] * products

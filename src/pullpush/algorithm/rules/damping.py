@@ -7,6 +7,7 @@ exceeds that noise, and either reverses the previous aggregate or does not conti
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.linear_algebra import multiply_arrays
 from pullpush.algorithm.rules.filter_state import FilterState
 
 MIN_RATE_FACTOR = 0.2
@@ -31,21 +32,21 @@ def compute_rate_factor(
     That row holds the previous aggregate, three moving averages and the logarithm of the factor.
     """
     previous_aggregate, averages, log_factor = np.split(state.damping_row, [-4, -1])
-    squared_norm = float(aggregate @ aggregate)
+    squared_norm = float(multiply_arrays(aggregate, aggregate))
     distances = np.minimum(np.linalg.norm(sketches - aggregate, axis=1), _MAX_RATIO * spread)
     # Distances from the updates' own mean understate their noise by this factor. One update alone may be all noise.
-    variance_factor = 1 - float(shares @ shares)
-    noise = float(shares**2 @ distances**2) / variance_factor if variance_factor > 0.25 else squared_norm
+    variance_factor = 1 - float(multiply_arrays(shares, shares))
+    noise = float(np.square(shares * distances).sum()) / variance_factor if variance_factor > 0.25 else squared_norm
     noise = max(noise, 1e-100)
     excess = squared_norm - noise
     # The median keeps a minority of the updates from setting the reversal.
-    reversal = -np.median(sketches @ previous_aggregate)
+    reversal = -np.median(multiply_arrays(sketches, previous_aggregate))
     reversal_limit = max(REVERSAL_LIMITS[0] * spread**2, REVERSAL_LIMITS[1] * squared_norm, 1e-100)
     displacement = state.get_displacements()[-1].astype(np.float64)
     values = [
         min(reversal / reversal_limit, excess / (REVERSING_EXCESS_LIMIT * noise)),
         excess / max(EXCESS_LIMITS[0] * spread**2, EXCESS_LIMITS[1] * noise),
-        aggregate @ displacement / (np.sqrt(squared_norm) * np.linalg.norm(displacement) + 1e-100),
+        multiply_arrays(aggregate, displacement) / (np.sqrt(squared_norm * np.square(displacement).sum()) + 1e-100),
     ]
     if previous_aggregate.any():
         averages += _AVERAGING_RATE * (np.clip(values, -_MAX_RATIO, _MAX_RATIO) - averages)

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.linear_algebra import multiply_arrays
 from pullpush.algorithm.rules.bias_regression import compute_residuals
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
@@ -35,12 +36,24 @@ SUPPORTED_SHORT_BIAS_FACTOR = 1.6
 """The same for the short sum's bias, which a small class raises at a low learning rate. The long sum limits it."""
 _EXCLUDED_ROW_FACTOR = 1.15  # of the group size; attackers outside a group can send its direction to explain it
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
-_PENALTY_EXPONENT = 4
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
 _MAX_PASS_COUNT = 6
 _TOLERANCE = 0.02
 _MIN_TRUST = 1e-6
+
+
+def _select_largest(values: Floats, count: int) -> NDArray[np.bool_]:
+    """Returns a mask of each row's `count` largest values. Unlike `argpartition`, it breaks ties alike on every CPU."""
+    thresholds = np.partition(values, -count, axis=1)[:, -count, None]
+    is_above, is_tied = values > thresholds, values == thresholds
+    mask: NDArray[np.bool_] = is_above | is_tied & (is_tied.cumsum(axis=1) <= count - is_above.sum(axis=1)[:, None])
+    return mask
+
+
+def _compute_fourth_power(values: Doubles) -> Doubles:
+    """NumPy rounds `values**4` differently on CPUs with AVX-512."""
+    return np.square(np.square(values))
 
 
 def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, Floats]:
@@ -49,18 +62,17 @@ def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, 
     Returns `members[group, worker]`, 0 or 1, and every worker's projection on the direction of each group's bias.
     """
     shares = scales / scales.sum()
-    center = gram @ shares
-    squared_norms = scales**2 * (gram.diagonal() - 2 * center + shares @ center)
+    center = multiply_arrays(gram, shares)
+    squared_norms = scales**2 * (gram.diagonal() - 2 * center + multiply_arrays(shares, center))
     seeds = np.argsort(-squared_norms, kind="stable")[:: math.ceil(len(gram) / _SEED_COUNT)]
     members = np.zeros((len(seeds), len(gram)), np.float32)
     members[np.arange(len(seeds)), seeds] = 1
     for iteration in range(_POWER_ITERATION_COUNT + 1):
         coefficients = members * scales
-        products = (coefficients - coefficients.sum(axis=1, keepdims=True) * shares) @ gram
-        products = (products - (products @ shares)[:, None]) * scales
+        products = multiply_arrays(coefficients - coefficients.sum(axis=1, keepdims=True) * shares, gram)
+        products = (products - multiply_arrays(products, shares)[:, None]) * scales
         if iteration < _POWER_ITERATION_COUNT:
-            members[:] = 0
-            np.put_along_axis(members, np.argpartition(products, -group_size)[:, -group_size:], 1, axis=1)
+            members[:] = _select_largest(products, group_size)
     return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
@@ -91,13 +103,13 @@ def _compute_projection_ratios(
     displacement_projections: Floats, members: Floats, scales: Floats, group_size: int, median_bias: float
 ) -> Floats:
     """Returns each group's largest component along a displacement, over its limit."""
-    centered = displacement_projections - scales @ displacement_projections / scales.sum()
-    components = (members * scales) @ centered / group_size
+    centered = displacement_projections - multiply_arrays(scales, displacement_projections) / scales.sum()
+    components = multiply_arrays(members * scales, centered) / group_size
     typical_components = np.maximum(np.median(np.abs(components), axis=0), median_bias / math.sqrt(SKETCH_SIZE))
     # A penalty moves the model against its group, so a limit on negative recent components would escalate itself.
     components[:, 0] = np.abs(components[:, 0])
     # In a small fleet, the model also follows a single honest worker that holds a class alone.
-    limits = PROJECTION_LIMIT * (1 + group_size**-2) * typical_components
+    limits = PROJECTION_LIMIT * (1 + 1 / group_size**2) * typical_components
     ratios: Floats = (components / limits).max(axis=1)
     return ratios
 
@@ -123,9 +135,9 @@ def filter_groups(
     are not sealed can give support, so a class keeps it when one of its holders misses a round.
     """
     trust = np.where(is_sealed, 1.0, _MIN_TRUST)
-    gram = rows @ rows.T
-    displacement_projections = rows @ displacement_directions.T
-    search_gram = gram + (_DISPLACEMENT_GAIN * displacement_projections) @ displacement_projections.T
+    gram = multiply_arrays(rows, rows.T)
+    displacement_projections = multiply_arrays(rows, displacement_directions.T)
+    search_gram = gram + multiply_arrays(_DISPLACEMENT_GAIN * displacement_projections, displacement_projections.T)
     for _ in range(_MAX_PASS_COUNT):
         if is_sealed.sum() - trust.sum() > 2 * group_size:
             break
@@ -158,8 +170,8 @@ def filter_groups(
 
         # The largest biases go first: they shift the center, and with it every other group's bias.
         is_flagged = ratios > max(1, 0.7 * ratios.max())
-        bias_divisors = BIAS_CLIP_RANGE * (bias_ratios / BIAS_CLIP_RANGE) ** _PENALTY_EXPONENT
-        divisors = np.max([ratios, bias_divisors, projection_ratios**_PENALTY_EXPONENT], axis=0)
+        bias_divisors = BIAS_CLIP_RANGE * _compute_fourth_power(bias_ratios / BIAS_CLIP_RANGE)
+        divisors = np.max([ratios, bias_divisors, _compute_fourth_power(projection_ratios)], axis=0)
         penalties = 1 - 1 / divisors[is_flagged, None]
         # A member takes the whole penalty from the geometric mean of the bias and its limit; below, a squared part.
         full_penalty_levels = np.maximum(biases[is_flagged] / np.sqrt(ratios[is_flagged]), 1e-6)

@@ -78,7 +78,10 @@ class AggregationRule(ABC):
 
     @abstractmethod
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
-        """Returns the weights, given the `state` of the previous commit. Must be a pure function of its arguments."""
+        """Returns the weights, given the `state` of the previous commit. Must be a pure function of its arguments.
+
+        It must also give the same bits on every CPU: use `multiply_arrays` for `@`, and no power but the square.
+        """
 
     def combine_coordinates(self, rows: Floats, byzantine_count: int) -> Floats:
         """Returns the aggregate of each column of `rows[contributor, coordinate]`, if `is_coordinate_wise`."""

@@ -3,6 +3,7 @@
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.linear_algebra import multiply_arrays
 from pullpush.algorithm.rules.damping import compute_rate_factor
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
@@ -21,7 +22,7 @@ class MeanRule(AggregationRule):
 
 def compute_median_norm(rows: Doubles) -> float:
     """Returns the median of the rows' Euclidean norms."""
-    return float(np.median(np.sqrt(np.einsum("ij,ij->i", rows, rows))))
+    return float(np.median(np.linalg.norm(rows, axis=1)))
 
 
 def compute_weighted_mean(
@@ -36,9 +37,9 @@ def compute_weighted_mean(
 
     `center` stands for the sketch of the aggregate, if the aggregate is not that mean.
     """
-    shares = trust * inputs.shard_weights / (trust @ inputs.shard_weights)
+    shares = trust * inputs.shard_weights / multiply_arrays(trust, inputs.shard_weights)
     sketches = inputs.sketches * clip_factors[:, None]
-    aggregate = shares @ sketches if center is None else center
+    aggregate = multiply_arrays(shares, sketches) if center is None else center
     spread = compute_median_norm(sketches - aggregate)
     rate_factor = compute_rate_factor(state, sketches, aggregate, shares, spread)
     state.add_aggregate(aggregate)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.linear_algebra import multiply_arrays
 
 MIN_BIAS = 1.3
 """Of each member's projection on the members' common direction, in units of the median row's norm."""
@@ -32,25 +33,25 @@ def find_minorities(rows: Floats, displacement_directions: Floats, group_size: i
     candidates = np.flatnonzero(norms > MIN_BIAS * median_norm)
     if len(candidates) <= group_size:
         return is_minority
-    components = rows @ displacement_directions.T
+    components = multiply_arrays(rows, displacement_directions.T)
     # Centering removes the component that a shift adds to every other row, which would raise the shift's own limit.
     centered = components[norms > 0] - np.median(components[norms > 0], axis=0)
     typical_components = np.maximum(np.median(np.abs(centered), axis=0), median_norm / rows.shape[1] ** 0.5)
 
     # Each candidate forms a group with the candidates that are most similar to it. Arrays are [group, member].
     units = rows[candidates] / norms[candidates, None]
-    members = np.argsort(-units @ units.T, axis=1, kind="stable")[:, : group_size + 1]
+    members = np.argsort(multiply_arrays(-units, units.T), axis=1, kind="stable")[:, : group_size + 1]
     is_member = np.zeros((len(candidates), len(candidates)), np.float32)
     np.put_along_axis(is_member, members, 1, axis=1)
-    directions = is_member @ units
+    directions = multiply_arrays(is_member, units)
     directions /= np.maximum(np.linalg.norm(directions, axis=1, keepdims=True), 1e-6)
-    cosines = np.take_along_axis(directions @ units.T, members, axis=1)
+    cosines = np.take_along_axis(multiply_arrays(directions, units.T), members, axis=1)
     # In a fleet with many unrelated outliers the group filter's limits are wide, and attackers could copy an outlier.
     if np.count_nonzero(cosines.min(axis=1) < UNRELATED_COSINE) > group_size:
         return is_minority
     biases = cosines * norms[candidates[members]]
     residuals = np.sqrt(np.maximum(1 - cosines**2, 0)) * norms[candidates[members]]
-    bias_components = biases[:, :, None] * (directions @ displacement_directions.T)[:, None]
+    bias_components = biases[:, :, None] * multiply_arrays(directions, displacement_directions.T)[:, None]
     is_minority[candidates] = (
         (cosines.min(axis=1) > MIN_COSINE)
         & (biases.min(axis=1) > np.maximum(MIN_BIAS * median_norm, biases.max(axis=1) / MAX_BIAS_RATIO))

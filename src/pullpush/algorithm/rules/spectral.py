@@ -6,6 +6,7 @@ The clipping limit is an order statistic of the round's norms, as in Adaptive Ro
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.linear_algebra import multiply_arrays
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
@@ -61,7 +62,7 @@ class SpectralRule(AggregationRule):
         trust[lowest[weight_fractions[lowest] < MIN_WEIGHT_FRACTION]] = 0
         # In each tensor, the other workers take over the weight that a worker loses there.
         shares = trust * inputs.shard_weights
-        tensor_factors *= tensor_trust * shares.sum() / (shares @ tensor_trust)
+        tensor_factors *= tensor_trust * shares.sum() / multiply_arrays(shares, tensor_trust)
         return compute_weighted_mean(inputs, filter_state, trust, clip_factors, tensor_factors)
 
 
@@ -94,8 +95,8 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     """
     fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1)
     shares = np.where(fractions == fractions.max(), trust, 0.0)
-    mean = shares @ sketches / shares.sum()
-    coverage = np.clip(sketches @ mean / (mean @ mean or 1.0), fractions, 1)
+    mean = multiply_arrays(shares, sketches) / shares.sum()
+    coverage = np.clip(multiply_arrays(sketches, mean) / (multiply_arrays(mean, mean) or 1.0), fractions, 1)
     deviations = np.outer(coverage.mean() - coverage, mean)
     deviations += sketches
     deviations -= deviations.mean(axis=0)
@@ -127,7 +128,7 @@ def _compute_trust(
         is_tested = is_sealed
     for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
-        deviations -= shares @ deviations / shares.sum()
+        deviations -= multiply_arrays(shares, deviations) / shares.sum()
         total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
         trust[is_tested[is_sealed]] *= filter_groups(
             total,

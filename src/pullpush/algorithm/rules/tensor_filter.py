@@ -6,6 +6,7 @@ The group filter measures whole updates, so it cannot see a tensor that has a sm
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 
 TENSOR_SUM_DECAY = 0.99
@@ -14,13 +15,11 @@ TENSOR_SUM_FACTOR = 1.1
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
-_PENALTY_EXPONENT = 3
 _MIN_TRUST = 1e-6
 
 
 def _compute_norms(sketches: Floats) -> Doubles:
-    norms: Doubles = np.sqrt(np.einsum("ijk,ijk->ij", sketches, sketches, dtype=np.float64))
-    return norms
+    return np.sqrt(compute_inner_products(sketches, sketches))
 
 
 def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) -> tuple[Floats, Doubles]:
@@ -35,7 +34,7 @@ def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) ->
 
 def _compute_max_fractions(sums: Floats, steps: Floats, limits: Doubles) -> Doubles:
     """Returns the largest fraction of each step that leaves the norm of its sum within the limit, or no larger."""
-    products = np.einsum("ijk,ijk->ij", sums, steps, dtype=np.float64)
+    products = compute_inner_products(sums, steps)
     squared_norms = _compute_norms(steps) ** 2
     slack = np.maximum(limits**2 - _compute_norms(sums) ** 2, 0)
     roots = np.sqrt(products**2 + squared_norms * slack) - products
@@ -60,10 +59,10 @@ def filter_tensors(
     # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
     norms = _compute_norms(sums)
     norms[workers] = _compute_norms(sums[workers] + deviations)
-    squared_shares = np.bincount(sum_indices, scales**2) / (scales @ scales)
+    squared_shares = np.bincount(sum_indices, scales**2) / multiply_arrays(scales, scales)
     limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
     limits *= np.maximum(TENSOR_SUM_FACTOR, squared_shares / VISIBLE_SHARE**2)
     fractions = _compute_max_fractions(sums[workers], deviations, limits)
     sums[workers] += fractions.astype(np.float32)[:, :, None] * deviations
-    factors: Doubles = np.maximum(fractions[:, sum_indices] ** _PENALTY_EXPONENT, _MIN_TRUST)
+    factors: Doubles = np.maximum((fractions**2 * fractions)[:, sum_indices], _MIN_TRUST)
     return factors

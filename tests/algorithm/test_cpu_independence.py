@@ -1,0 +1,57 @@
+"""The leader's CPU type must not change a round's weights."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from pullpush.algorithm.linear_algebra import multiply_arrays
+
+PROGRAM = """
+import hashlib
+
+import numpy as np
+
+from harness.sketch_fleet import Fleet
+
+fleet = Fleet(50)
+biases = 0.3 * fleet.draw_sketches(10).repeat(5, axis=0)
+digest = hashlib.sha256()
+min_fraction = 1.0
+for _ in range(30):
+    sketches = fleet.draw_sketches() + biases
+    sketches[:6] = sketches[0] + biases[-1]  # Identical updates tie in the search for groups.
+    tensor_sketches = sketches[:, :96].reshape(50, 3, 32).astype(np.float32) * np.float32([[1], [0.1], [0.1]])
+    squared_norms = np.square(tensor_sketches, dtype=np.float64).sum(axis=2)
+    result = fleet.compute_weights(sketches, tensor_sketches=tensor_sketches, squared_norms=squared_norms)
+    min_fraction = min(min_fraction, result.weight_fractions.min())
+    for array in (result.weights, result.state, np.array([result.spread, result.rate_factor])):
+        digest.update(array.tobytes())
+assert min_fraction < 0.9
+print(digest.hexdigest())
+"""
+
+
+def compute_digest(variables):
+    command = [sys.executable, "-c", PROGRAM]
+    return subprocess.check_output(command, env=os.environ | variables, cwd=Path(__file__).parents[2], timeout=300)
+
+
+def test_weights_are_the_same_without_vector_extensions(tmp_path):
+    extensions = np.show_config("dicts")["SIMD Extensions"].get("found", [])
+    oldest_cpu = {
+        "OPENBLAS_CORETYPE": "Nehalem",
+        "NPY_DISABLE_CPU_FEATURES": " ".join(extensions),
+        "NUMBA_CPU_NAME": "generic",
+        "NUMBA_CACHE_DIR": str(tmp_path),
+    }
+    assert compute_digest(oldest_cpu) == compute_digest({})
+
+
+@pytest.mark.parametrize("shapes", [((37, 23), (23, 19)), ((5, 3), (3, 1)), ((23,), (23, 19)), ((37, 23), (23,))])
+def test_product_equals_that_of_numpy(shapes):
+    left, right = (np.random.default_rng(0).standard_normal(shape[::-1], np.float32).T for shape in shapes)
+    np.testing.assert_allclose(multiply_arrays(left, right), left @ right, atol=1e-5)
