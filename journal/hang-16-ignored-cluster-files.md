@@ -13,3 +13,7 @@ disputes its address wins a tie. The replaced host loses the same tie.
 
 **A failed read.** A process noted the file's modification time before it read the file, so one failed read, such as at the descriptor limit, made it ignore
 that edit for good. It now reads the file at every poll until it has loaded it. The test is `test_edit_is_read_again_after_a_failed_read`.
+
+**A leader on the host with the old file** could not reach the replacement, which therefore got no rounds from it and no slices. A coordinator now leaves the lead to
+another once at least half of the answering replicas have had a higher `run.revision` for 10 s. It leads on if no other can. This costs the leader one more status
+query a second. The test is `test_leader_with_an_outdated_cluster_file_gives_up_the_lead`.

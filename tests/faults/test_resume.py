@@ -382,3 +382,30 @@ def test_replica_keeps_a_single_round_that_resume_gave_up(tmp_path):
 
         assert cluster.wait_until(get_settled_status, "replica-0 has compared its history").is_diverged
         assert {path: path.read_bytes() for path in kept} == kept
+
+
+def test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the_others(tmp_path):
+    """replica-1 loses the decision with its disk, and goes on with replica-2, which never heard of it."""
+    with FaultCluster(tmp_path, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        cluster.start_all()
+        pause_run(cluster)
+        cluster.kill(*cluster.get_names("coordinator"))
+        cluster.pause("replica-2")
+        client.resume(get_last_round(cluster, "replica-0"))
+        cluster.kill("replica-0")
+        cluster.remove_disk("replica-1")
+        cluster.start("replica-1", "replica-2", *cluster.get_names("coordinator", "worker"))
+        cluster.wait_for_rounds(3)
+        head = client.get_head()
+        cluster.start("replica-0")
+
+        def list_settled_statuses():
+            statuses = list(client.get_replica_statuses().values())
+            is_settled = all(status and status.is_ready and status.head_round >= head.round for status in statuses)
+            return (is_settled or any(status and status.is_diverged for status in statuses)) and statuses
+
+        statuses = cluster.wait_until(list_settled_statuses, "the replicas have compared their histories")
+        assert not any(status.is_diverged for status in statuses)
+        cluster.kill("replica-2")
+        cluster.wait_for_rounds(3)
+        assert client.get_records(head.round, head.round) == [head]

@@ -1,25 +1,33 @@
 """No clock and no round number decides between two histories."""
 
 import asyncio
+import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
+import numpy as np
 import pytest
 from aiohttp import WSMsgType
 from msgspec.structs import replace
 
-from pullpush import UnavailableError
+from harness.clusters import start_array_cluster
+from pullpush import ArrayWorker, Client, UnavailableError
 from pullpush.config import RunSettings
 from pullpush.files import write_checked
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol import routes
-from pullpush.protocol.messages import AggregatorOrder, Announcement, Placement, ReplicaStatus
+from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announcement, Placement, ReplicaStatus
+from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.coordinator.collector import Collector
 from pullpush.server.replica.decisions import OperatorDecisions
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 from pullpush.transport.sockets import is_listening
+from tests.cli.commands import wait_until
+from tests.cli.test_stale_servers import wait_for_leader
 
 STORED_RUN = Store(Path(__file__).parents[1] / "inspection" / "stored_run")
 RECORDS = [STORED_RUN.read_record(round_number) for round_number in range(7)]
@@ -74,3 +82,54 @@ def test_aggregator_drops_a_leader_from_before_the_resume_although_its_round_is_
         return results
 
     assert asyncio.run(send_orders()) == (True, False)
+
+
+def test_resumption_without_a_round_yields_only_to_a_majority_with_later_rounds(cluster):
+    resumption = Resumption(7, 2, 0, frozenset())
+
+    def create_view(*heads):
+        statuses = {f"replica-{index}": ReplicaStatus(head, True, None, 0) for index, head in enumerate(heads)}
+        statuses["replica-0"] = replace(statuses["replica-0"], resumption=resumption)
+        return ReplicaView(cluster.config, statuses)
+
+    assert create_view(RECORDS[2], RECORDS[4], RECORDS[5]).newest_head == RECORDS[5]
+    assert create_view(RECORDS[2], RECORDS[5]).may_be_overtaken
+    for heads in ((RECORDS[2], RECORDS[2], RECORDS[5]), (replace(RECORDS[3], generation=7), RECORDS[4], RECORDS[5])):
+        view = create_view(*heads)
+        assert (view.newest_head, view.may_be_overtaken) == (heads[0], False)
+
+
+def test_workers_send_their_slices_again_after_a_leader_of_another_generation_made_aggregators_drop_them(tmp_path):
+    tensors = {"weight": np.zeros(300, np.float32)}
+    run = RunSettings(rounds=9, quorum=2)
+
+    def contribute(index):
+        with ArrayWorker(tensors, cluster.config.path, index=index) as worker:
+            worker.begin_round()
+            worker.parameters += 1
+            worker.finish_round(500, 1.0)
+
+    async def send_order(head):
+        transport = Transport(cluster.config, Identity("coordinator", "coordinator-0"))
+        announcement = Announcement(epoch=1, generation=7, head=head.commit, placement=Placement())
+        async with transport.subscribe("aggregator-0", routes.LINK.get_path()) as websocket:
+            await websocket.send_bytes(msgspec.msgpack.encode(AggregatorOrder(announcement)))
+            for _ in range(3):
+                await websocket.receive()
+        await transport.close()
+
+    with start_array_cluster(tmp_path, tensors, run, worker_count=2) as cluster, Client(cluster.config.path) as client:
+        threads = [threading.Thread(target=contribute, args=(index,), daemon=True) for index in range(2)]
+        threads[0].start()
+        wait_for_leader(cluster, lambda status: status.contribution_count == 1)
+        asyncio.run(send_order(client.get_head()))
+        threads[1].start()
+        wait_until(lambda: not any(thread.is_alive() for thread in threads))
+        assert client.get_head().contributors == (0, 1)
+
+
+def test_leader_ignores_a_receipt_of_the_open_round_with_another_parent():
+    collector = Mock(_term=Mock(run=Mock(head=RECORDS[4], revoked=frozenset())))
+    receipts = [Mock(header=Mock(round=5, parent_hash=RECORDS[number].commit.model_hash)) for number in (3, 4)]
+    Collector._add_report(collector, "aggregator-0", AggregatorReport("incarnation", receipts))
+    assert [call.args[1] for call in collector.state.add_receipt.call_args_list] == receipts[1:]

@@ -56,17 +56,39 @@ def find_newest_record(records: Iterable[Record | None]) -> Record | None:
     return max(present, key=lambda record: (record.position, attempts.count(record.commit.attempt)), default=None)
 
 
-def _get_resumption(status: ReplicaStatus) -> Resumption:
+def _get_resumption(status: ReplicaStatus, overtaken: Collection[int] = ()) -> Resumption:
     """Returns the decision that a replica follows. Its head stands in for a decision that it has not stored."""
     head = status.head
-    if head is None or status.resumption.knows_generation(head.generation):
-        return status.resumption
+    stored = NO_RESUMPTION if status.resumption.generation in overtaken else status.resumption
+    if head is None or stored.knows_generation(head.generation):
+        return stored
     return Resumption(head.generation, head.round, head.generation, frozenset())
 
 
-def _find_resumption(config: Config, statuses: Mapping[str, ReplicaStatus]) -> Resumption | None:
+def _is_overtaken(
+    config: Config, statuses: Mapping[str, ReplicaStatus], resumption: Resumption, absent_names: Collection[str] = ()
+) -> bool:
+    """Returns whether a majority hold rounds that `resumption` gives up, and no replica has one that follows it.
+
+    One of that majority has then lost the decision with its disk, and the run may have committed rounds since.
+    `absent_names` count as holders of such rounds. See journal/loss-20-overtaken-resume.md.
+    """
+    heads = {name: status.head for name, status in statuses.items() if status.head}
+    if any(head.generation == resumption.generation for head in heads.values()):
+        return False
+    given_up = {name: head for name, head in heads.items() if resumption.gives_up(head)}
+    kept = [head for name, head in heads.items() if name not in given_up]
+    return bool(given_up) and all(
+        ReplicaSets.from_record(find_newest_record(records), config).has_majority([*given_up, *absent_names])
+        for records in (given_up.values(), kept or given_up.values())
+    )
+
+
+def _find_resumption(
+    config: Config, statuses: Mapping[str, ReplicaStatus], overtaken: Collection[int]
+) -> Resumption | None:
     """Returns the decision that supersedes the others, or that a majority of ready replicas follow, if there is one."""
-    followed = {name: _get_resumption(status) for name, status in statuses.items()}
+    followed = {name: _get_resumption(status, overtaken) for name, status in statuses.items()}
     generations = {resumption.generation for resumption in followed.values()}
     all_generations = generations.union(*(resumption.superseded or () for resumption in followed.values()))
     newest = {
@@ -88,7 +110,10 @@ class ReplicaView:
     def __init__(self, config: Config, statuses: Mapping[str, ReplicaStatus], known_head: Record | None = None) -> None:
         self._config = config
         self.statuses = dict(statuses)
-        resumption = _find_resumption(config, statuses)
+        stored = {status.resumption for status in statuses.values()} - {NO_RESUMPTION}
+        self.overtaken_generations = {other.generation for other in stored if _is_overtaken(config, statuses, other)}
+        """Those of the decisions that no longer count."""
+        resumption = _find_resumption(config, statuses, self.overtaken_generations)
         self.resumption = resumption or NO_RESUMPTION
         self.valid = {
             name: status
@@ -149,6 +174,11 @@ class ReplicaView:
     def is_resumed(self) -> bool:
         """Whether the operator has told a majority of the replicas to go on without the others."""
         return self.has_majority(lambda status: status.is_resumed)
+
+    @property
+    def may_be_overtaken(self) -> bool:
+        """Whether the absent replicas could show that `resumption` no longer counts."""
+        return _is_overtaken(self._config, self.statuses, self.resumption, self.list_absent())
 
     @property
     def log_id(self) -> LogId:

@@ -21,7 +21,8 @@ _BATCH_SECONDS = 0.002
 class LeaderLink:
     """A connected coordinator. A deposed one can still be connected, but the commit log fences it."""
 
-    def __init__(self, held_receipts: list[Receipt]) -> None:
+    def __init__(self, incarnation: str, held_receipts: list[Receipt]) -> None:
+        self._incarnation = incarnation
         self.announcement: Announcement | None = None
         self.membership: Membership | None = None
         self._receipts = held_receipts
@@ -38,10 +39,15 @@ class LeaderLink:
         self._refusals.add(refusal)
         self._changed.notify()
 
-    async def send_reports(self, websocket: web.WebSocketResponse, incarnation: str) -> None:
+    def set_incarnation(self, incarnation: str) -> None:
+        """Makes the next report say that every slice was dropped."""
+        self._incarnation = incarnation
+        self._receipts = []
+
+    async def send_reports(self, websocket: web.WebSocketResponse) -> None:
         """Sends what is queued in batches, and an empty report after HEARTBEAT_SECONDS without any. Never returns."""
         while True:
-            report = AggregatorReport(incarnation, self._receipts, list(self._refusals))
+            report = AggregatorReport(self._incarnation, self._receipts, list(self._refusals))
             self._receipts = []
             self._refusals = set()
             await websocket.send_bytes(msgspec.msgpack.encode(report))

@@ -53,7 +53,7 @@ class Aggregator(Service):
     async def _handle_link(self, call: Call) -> web.WebSocketResponse:
         websocket = await call.accept_websocket()
         uploads = self._state.uploads
-        link = LeaderLink([held.receipt for held in uploads.held.values()] if uploads else [])
+        link = LeaderLink(self._incarnation, [held.receipt for held in uploads.held.values()] if uploads else [])
 
         async def receive_orders() -> None:
             while (message := await websocket.receive()).type == WSMsgType.BINARY:
@@ -67,7 +67,7 @@ class Aggregator(Service):
 
         self._state.links.add(link)
         try:
-            await race(receive_orders(), link.send_reports(websocket, self._incarnation))
+            await race(receive_orders(), link.send_reports(websocket))
         except ConfigError as error:
             _logger.error("%s", error)
         finally:
@@ -93,6 +93,10 @@ class Aggregator(Service):
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
             state.uploads.open_round(round_number)
+        if is_resumed:  # The workers of another leader see no change of generation, and must send their slices again.
+            self._incarnation = secrets.token_hex(4)
+            for other in state.links:
+                other.set_incarnation(self._incarnation)
         if round_number == state.uploads.round:
             state.announcement = order.announcement
             self.membership_config.membership = link.membership

@@ -87,7 +87,7 @@ class AggregatorLinks:
             async def receive_reports() -> None:
                 while (message := await websocket.receive(SILENCE_TIMEOUT_SECONDS)).type == WSMsgType.BINARY:
                     report = msgspec.msgpack.decode(message.data, type=AggregatorReport)
-                    if name not in self.live:
+                    if self.live.get(name) != report.incarnation:
                         self.live[name] = report.incarnation
                         self._on_live_change()
                     self._on_report(name, report)

@@ -152,8 +152,10 @@ class Collector:
                 continue  # A worker ends its upload when the round commits without it.
             if (token := self.state.add_refusal(aggregator, refusal)) is not None:
                 self.links.discard_slice(aggregator, token)
+        run = self._term.run
         for receipt in report.receipts:
-            if receipt.worker not in self._term.run.revoked:
+            # After `pullpush resume`, an aggregator can hold slices of this round number from another history.
+            if receipt.worker not in run.revoked and receipt.header.parent_hash == run.head.commit.model_hash:
                 self.state.add_receipt(aggregator, receipt, now)
         if report.receipts:
             self.changed.notify()

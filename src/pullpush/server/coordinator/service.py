@@ -14,7 +14,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId
 from pullpush.protocol.replica_view import ReplicaView
-from pullpush.server.commit_log.factory import open_commit_log
+from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
@@ -33,6 +33,8 @@ CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
 MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
+OUTDATED_FILE_SECONDS = 10.0
+"""Time for the operator to copy the bundles to all hosts, without a change of leader."""
 
 _logger = logging.getLogger(__name__)
 
@@ -51,6 +53,8 @@ class Coordinator(Service):
         self._instance_check = InstanceCheck(self)
         self._config_error: tuple[ClusterFile, str] | None = None
         """The cluster file with which the last recovery failed, and why."""
+        self._outdated_at = math.inf
+        """Since when at least half of the answering replicas have a newer cluster file."""
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
@@ -67,20 +71,30 @@ class Coordinator(Service):
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
 
     async def run(self) -> None:
-        await race(self._watch.run(), self._instance_check.run(), self._poll_replicas(), self._run_campaigns())
+        await race(
+            self._watch.run(),
+            self._instance_check.run(),
+            self._poll_replicas(),
+            self._run_campaigns(),
+            watch_log_kind(self, self._log),
+        )
 
     async def _poll_replicas(self) -> None:
-        """Lets a standby on a host that was replaced find that out before it takes the lead."""
+        """Lets a coordinator find out that its host was replaced, or that its cluster file is outdated."""
+        source = ReplicaSource(self.transport)  # So that these calls do not queue with those of a term.
         while True:
-            if not self._leader:
-                self._replica_view = await self._source.read_view()
+            view = self._replica_view = await source.read_view()
+            revision = self.config.run.revision or 0
+            newer_count = sum(status.file_version.revision > revision for status in view.statuses.values())
+            is_outdated = newer_count > 0 and 2 * newer_count >= len(view.statuses)
+            self._outdated_at = min(self._outdated_at, time.monotonic()) if is_outdated else math.inf
             await asyncio.sleep(POLL_SECONDS)
 
     def _check_eligibility(self) -> None:
         """Raises UnavailableError if this coordinator must leave the lead to another, for a cause of its own."""
         self._watch.set_eligible(False)
         self._instance_check.check_instance()
-        if not self._leader:  # A leader's ReplicaWatch has a newer view.
+        if not self._leader:  # A leader's ReplicaWatch checks this.
             self._replica_view.check_address(self.spec)
         config = self.transport.config
         problem = None
@@ -88,6 +102,8 @@ class Coordinator(Service):
             problem = f"{config.path} no longer lists {self.name}"
         elif self._config_error and self._config_error[0] == config.document:
             problem = self._config_error[1]
+        elif time.monotonic() > self._outdated_at + OUTDATED_FILE_SECONDS:
+            problem = f"{config.path} has a lower run.revision than the replicas' files, so it may lack an address"
         self._watch.set_eligible(problem is None)
         if problem and self._watch.has_eligible_peer(must_answer=True):
             raise UnavailableError(problem)

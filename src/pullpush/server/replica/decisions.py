@@ -18,7 +18,7 @@ class _Content(msgspec.Struct, frozen=True):
 
 
 class OperatorDecisions:
-    """The revoked workers and the newest resumption. Both only grow, so replicas merge each other's."""
+    """The revoked workers and the newest resumption. Replicas merge each other's."""
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / "decisions"
@@ -48,6 +48,10 @@ class OperatorDecisions:
     def merge_decisions(self, revoked: Set[int], resumption: Resumption) -> None:
         """Merges the decisions durably."""
         self._write_content(self._merge_content(revoked, resumption))
+
+    def replace_resumption(self, resumption: Resumption) -> None:
+        """Replaces an overtaken resumption durably."""
+        self._write_content(msgspec.structs.replace(self._content, resumption=resumption))
 
     def set_holds(self, holds: frozenset[Resumption]) -> None:
         """Replaces `holds` durably."""

@@ -176,6 +176,14 @@ class Follower:
 
     async def _check_standing(self, view: ReplicaView, logged_revoked: Set[int]) -> None:
         """Adopts the operator's decisions, and stops being ready if they or the peers' cluster files require it."""
+        head = self.chain.head
+        if view.resumption.gives_up(head) and view.may_be_overtaken:
+            self.is_ready = False
+            raise UnavailableError(
+                f"waiting for {', '.join(view.list_absent())} to confirm that `pullpush resume` gave up round "
+                f"{self.chain.head_round}"
+            )
+        await self._drop_overtaken_resumption(view)
         await self.add_decisions(view.revoked | logged_revoked, view.resumption)
         head = self.chain.head
         if head and self.decisions.resumption.gives_up(head):
@@ -193,6 +201,16 @@ class Follower:
         except UnavailableError:
             self.is_ready = False
             raise
+
+    async def _drop_overtaken_resumption(self, view: ReplicaView) -> None:
+        async def replace_resumption() -> None:
+            if self.decisions.resumption.generation in view.overtaken_generations:
+                _logger.warning("dropping a `pullpush resume`, since a majority of the replicas went on without it")
+                self._is_resume_requested = False
+                await asyncio.to_thread(self.decisions.replace_resumption, view.resumption)
+
+        if self.decisions.resumption.generation in view.overtaken_generations:
+            await self.change_chain(replace_resumption)
 
     async def _leave_history(self, *, is_orphan: bool) -> NoReturn:
         """Sets the head aside if it is an orphan. Any other superseded history stays on the disk as it is."""

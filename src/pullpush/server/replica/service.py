@@ -16,7 +16,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import CommitRequest, PrepareReply, PrepareRequest, ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
-from pullpush.server.commit_log.factory import open_commit_log
+from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.follower import SYNC_SECONDS, Follower
 from pullpush.server.replica.reads import ReplicaReads
@@ -67,7 +67,13 @@ class Replica(Service):
         with pin_path(self._store.rounds_directory):
             peers = ReplicaSource(self.transport, excluded=self.name)
             copy_timings = copy_missing_timings(self._store, peers, lambda: self._chain.head_round)
-            await race(self._follower.run(), self._scrub_disk(), self._watch_directory(), copy_timings)
+            await race(
+                self._follower.run(),
+                self._scrub_disk(),
+                self._watch_directory(),
+                copy_timings,
+                watch_log_kind(self, self._log),
+            )
 
     async def _watch_directory(self) -> None:
         """Raises OSError once the rounds that the status reports are gone. A restart then reads the disk as it is."""
