@@ -21,5 +21,5 @@ again at `/subscribe/reclaim`. That closes the other subscription with 4002, and
 ConfigError. No token, timer or stored state is needed. A worker's own reconnection is safe, because the close code goes to
 the connection that it abandoned.
 
-The second process lives for about one TLS handshake, and may deliver a valid contribution in that time. If both start at
-the same instant, two coordinators can see them in opposite orders, and then both end.
+The second process lives for about one TLS handshake, and may deliver a valid contribution in that time. Two coordinators can
+see them in opposite orders, so only the leader sends 4002: see [HANG-29](hang-29-launcher-races.md).

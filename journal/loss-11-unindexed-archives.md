@@ -16,3 +16,7 @@ modification times can still be misjudged either way. `verify` then still report
 round.
 
 **Tests.** `test_*_without_an_index_*` in `tests/inspection/test_archive.py`.
+
+**Open.** `test_second_copy_of_a_truncated_archive_*` in `tests/cli/test_first_release_inputs.py` is the expected failure. Its files and
+times equal those of a complete archive in `test_archive.py`, so passing it would reject archives that 0.1.0 wrote correctly. The
+modification times are right for a first copy that was interrupted; it takes a copy of that copy to hide the damage.

@@ -37,5 +37,5 @@ log for the traceback. `workers` captures no log, so it restarted such a worker:
 | An inherited pipe | Not built. `subprocess` closes it, so it does not pass through torchrun. |
 | A file, named by a variable and written when the error is created | Chosen. It does not count after a signal or an unrelated uncaught exception. |
 
-A script that handles a `ConfigError`, and much later calls `sys.exit(1)`, is also taken as refused. `run` ends at once.
+A script that handles a `ConfigError`, and calls `sys.exit(1)` before its next contribution, is also taken as refused. `run` ends at once.
 `workers` lets the host's other workers finish first, since a duplicate index says nothing about them.

@@ -32,6 +32,10 @@ Count = Annotated[int, Meta(ge=1)]
 _HOST_NAME_PATTERN = re.compile(r"(?=.{1,254}\Z)\w[\w-]{0,62}(\.[\w-]{1,63})*\.?", re.ASCII)
 _IP_ADDRESS_PATTERN = re.compile(r"[\d.]+|[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
 _WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]*", re.ASCII)  # It names a bundle's directory.
+_FIRST_RELEASE_KEY = "freeze_batch_norm_at"
+_COPIED_KEYS = {"rule", "byzantine_fraction", "pull", "push", "upload_bits", "download_bits", "batch_norm"}
+_FORMAT_KEY = "format_version"
+_FORMAT_VERSION = 2
 _FIRST_RELEASE_DEFAULTS: tuple[dict[str, Any], ...] = (
     {"outer_rate": 1.3, "outer_momentum": 0.85},
     {"drift_gain": 0.3, "drift_decay": 0.94},
@@ -88,7 +92,7 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     def save(self, path: Path) -> None:
         """Writes the document as TOML, atomically because running servers reread the file."""
-        document = msgspec.to_builtins(self, builtin_types=[datetime])
+        document = {_FORMAT_KEY: _FORMAT_VERSION} | msgspec.to_builtins(self, builtin_types=[datetime])
         document["run"] = {key: value for key, value in document["run"].items() if value is not None}
         # Written as [[tables]], never inline, so that a user can append more.
         entries = [
@@ -256,17 +260,26 @@ def _is_valid_host(host: str) -> bool:
     return True
 
 
+def is_first_release_file(path: Path) -> bool:
+    """Returns whether the first revision of release 0.1.0 wrote a valid cluster file."""
+    return _FIRST_RELEASE_KEY in tomllib.loads(path.read_text(encoding="utf-8-sig")).get("algorithm", {})
+
+
 def _upgrade_keys(document: dict[str, Any]) -> dict[str, Any]:
     """Translates the keys that the cluster file of a stored run may have from an earlier release."""
-    algorithm = document.get("algorithm")
-    if not isinstance(algorithm, dict) or "freeze_batch_norm_at" not in algorithm:
+    has_format = _FORMAT_KEY in document
+    if (version := document.pop(_FORMAT_KEY, _FORMAT_VERSION)) != _FORMAT_VERSION:
+        raise msgspec.ValidationError(f"{_FORMAT_KEY} = {version!r}, but this release reads only {_FORMAT_VERSION}")
+    if not isinstance(algorithm := document.get("algorithm"), dict):
         return document
-    if algorithm.pop("freeze_batch_norm_at") == 1:
-        algorithm.setdefault("batch_norm", "local")
     # Release 0.1.0 wrote its defaults out. A stored run keeps them through its manifest; a new one must not get them.
-    for defaults in _FIRST_RELEASE_DEFAULTS:
-        if all(algorithm.get(name) == value for name, value in defaults.items()):
-            algorithm.update(dict.fromkeys(defaults, AUTO))
+    pinned = [defaults for defaults in _FIRST_RELEASE_DEFAULTS if defaults.items() <= algorithm.items()]
+    # Its second revision copied them with `--template`, into a file that has every key and no "auto".
+    is_copy = not has_format and len(pinned) > 1 and AUTO not in algorithm.values() and algorithm.keys() >= _COPIED_KEYS
+    if _FIRST_RELEASE_KEY in algorithm or is_copy:
+        algorithm.update((name, AUTO) for defaults in pinned for name in defaults)
+    if algorithm.pop(_FIRST_RELEASE_KEY, None) == 1:
+        algorithm.setdefault("batch_norm", "local")
     return document
 
 

@@ -20,6 +20,7 @@ EMPTY_SHARD_CAUSE = "its shard is empty, or smaller than one batch with drop_las
 """Ends the message of the one ConfigError that concerns a single worker's data, not the script."""
 
 _is_recording = ContextVar("is_recording", default=True)
+_recorded_paths: set[Path] = set()
 
 
 def record_config_error(message: str) -> None:
@@ -28,13 +29,24 @@ def record_config_error(message: str) -> None:
     if path and _is_recording.get():
         with contextlib.suppress(OSError):  # A full disk must not hide the error itself.
             Path(path).write_text(message, "utf-8", "backslashreplace")
+        _recorded_paths.add(Path(path))
         atexit.unregister(_remove_if_handled)
         atexit.register(_remove_if_handled, Path(path), message)
 
 
-@functools.cache
 def record_contribution() -> None:
-    """Tells the launcher, once per process, that a round includes its work. A later crash is then no crash loop."""
+    """Tells the launcher that a round includes this process's work.
+
+    A later crash is then no crash loop, and its cause is not a ConfigError from before, which the script has handled.
+    """
+    while _recorded_paths:
+        with contextlib.suppress(OSError):
+            _recorded_paths.pop().unlink()
+    _create_contribution_file()
+
+
+@functools.cache
+def _create_contribution_file() -> None:
     if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
         with contextlib.suppress(OSError):
             Path(path).with_suffix(CONTRIBUTION_SUFFIX).touch()

@@ -61,3 +61,9 @@ def test_config_error_is_reported_for_its_own_start_only(process, script):
 )
 def test_handled_config_error_is_not_the_cause_of_a_later_crash(process, script):
     assert run_script(process, script) is None
+
+
+def test_config_error_before_a_contribution_is_not_the_cause_of_a_later_exit(process):
+    contribute = "from pullpush.config_error_file import record_contribution; record_contribution()\n"
+    assert run_script(process, contribute + HANDLE + contribute + "sys.exit(1)") is None
+    assert run_script(process, HANDLE + contribute + "raise_error()") == "two ranks share index 0"

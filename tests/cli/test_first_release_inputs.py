@@ -1,15 +1,23 @@
 """New runs that start from the files of release 0.1.0."""
 
+import os
+import shutil
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+from harness.clusters import LARGE_RUN_SETTINGS
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import Config, RunSettings
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, IntegrityError
 from pullpush.launcher.deploy.revocations import find_revoked_workers
 from pullpush.launcher.initial_model import write_initial_model
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.layout import TensorSpec
 from pullpush.storage.model_file import load_model, save_model
+from tests.inspection.commands import run_command
+from tests.inspection.histories import truncate_history
 
 
 def test_template_whose_revocations_are_unknown_is_refused(tmp_path):
@@ -34,3 +42,32 @@ def test_warm_start_without_a_command_drops_compile_prefixes(tmp_path):
         tensors, specs = load_model(cluster.config.initial_model_path)
     assert [(spec.name, spec.tied_to) for spec in specs] == [("0.weight", None), ("1.weight", "0.weight")]
     assert tensors["1.weight"].tolist() == [0, 1, 2, 3]
+
+
+def test_template_of_the_first_release_without_a_summary_is_refused(tmp_path):
+    with LocalCluster.create(tmp_path / "run", RunSettings(rounds=1), worker_count=3) as cluster:
+        path = cluster.config.path
+    assert find_revoked_workers(Config.load(path)) == set()
+    path.write_text(path.read_text().replace('batch_norm = "fleet"', "freeze_batch_norm_at = 0.5"))
+    with pytest.raises(ConfigError, match="revoked workers only on its servers"):
+        find_revoked_workers(Config.load(path))
+    assert find_revoked_workers(Config.load(shutil.copy(path, tmp_path))) == set()  # No run's directory.
+
+
+def test_defaults_that_a_template_copied_from_the_first_release_do_not_pin_a_new_run(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=3, algorithm=LARGE_RUN_SETTINGS) as cluster:
+        path = cluster.config.path
+    assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
+    path.write_text(path.read_text().replace("format_version = 2", ""))
+    assert Config.load(path).algorithm == AlgorithmSettings()
+    path.write_text(path.read_text().replace('rule = "spectral"', ""))  # `init` wrote every key.
+    assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-11: the files equal those of a complete archive of a live run")
+def test_second_copy_of_a_truncated_archive_without_an_index_fails_verification(tmp_path):
+    archive = shutil.copytree(Path(__file__).parents[1] / "inspection" / "stored_run", tmp_path / "copy")
+    truncate_history(archive, 4)
+    os.utime(archive / "rounds", (1, 1))  # as after a plain `cp -r` that copies timings.jsonl last
+    with pytest.raises(IntegrityError, match="incomplete"):
+        run_command("verify", archive)

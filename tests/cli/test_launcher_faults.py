@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import socket
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -169,3 +170,83 @@ def test_crash_looping_replicas_are_counted_over_the_committed_set(tmp_path):
     check_servers(2, 3, 4, 5)
     with pytest.raises(CrashLoopError, match="2 processes"):
         check_servers(0, 1)
+
+
+def test_restart_is_retried_after_a_transient_spawn_failure(monkeypatch):
+    def fail_spawn(command, **options):
+        if command == ["false"]:
+            raise OSError(errno.EAGAIN, "Resource temporarily unavailable")
+        return spawn(command, **options)
+
+    spawn = subprocess.Popen
+    process = ManagedProcess("worker", ["false"], None)
+    process.start()
+    process.wait()
+    messages = []
+    supervisor = Supervisor([process], messages.append)
+    monkeypatch.setattr(subprocess, "Popen", fail_spawn)
+    wait_until(lambda: supervisor.poll() or len(messages) == 2)
+    assert "worker did not start" in messages[1]
+    with pytest.raises(OSError, match="cannot start 'false'"):  # Exit code 1, after which a service manager retries.
+        process.start()
+    process.command = ["true"]
+    supervisor.run()
+    process.kill()
+    assert process.get_exit_code() == 0
+
+
+def test_sigterm_that_a_finalizer_swallows_still_ends_the_command_with_143():
+    script = """
+import os, signal, time
+from pullpush.cli import main
+class Resource:
+    def __del__(self):
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(60)
+main._EXIT_TIMEOUT_SECONDS = 1
+main.app = lambda: (bool(Resource()), time.sleep(60))
+main.main()
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=50).returncode == 143
+
+
+def test_arguments_that_are_not_utf8_give_no_traceback(tmp_path):
+    name = os.fsdecode(b"caf\xe9")
+    assert "is not UTF-8" in run_pullpush("run", *SCRIPT, "--gate", name, cwd=tmp_path, expected_code=2).stderr
+    assert not list(tmp_path.iterdir())
+    options = ["--servers", "a=127.0.0.1", "--workers", "a=gpu-1", "--rounds", 1, "--", *SCRIPT]
+    environment = os.environ | {"PYTHONIOENCODING": "utf-8:strict"}
+    assert name in run_pullpush("init", tmp_path / name, *options, env=environment, errors="surrogateescape").stdout
+
+
+@pytest.mark.parametrize("etcd_option", ["--no-etcd", "--etcd"])
+def test_run_resumes_although_other_processes_took_every_port(tmp_path, etcd_option):
+    options = ["--workers", 1, "--rounds", 3, etcd_option, "--output-directory", tmp_path]
+    arguments = ["run", *options, *SCRIPT, "--gate", tmp_path / "gate"]
+    with start_pullpush(*arguments) as launcher:
+        wait_for_stored_round(tmp_path, 2)
+        descendants = psutil.Process(launcher.pid).children(True)
+    wait_until(lambda: not any(map(is_alive, descendants)))
+    (tmp_path / "gate").touch()
+    with contextlib.ExitStack() as stack:
+        for server in Config.load(tmp_path / "cluster.toml").servers.values():
+            for port in filter(None, (server.port, server.peer_port)):
+                stack.enter_context(socket.create_server((LOOPBACK, port)))
+        assert "after round 2" in run_pullpush(*arguments, timeout=180).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="SECURITY-6: the workers of `run` are processes of the servers' user")
+def test_worker_of_a_local_run_cannot_read_other_keys_or_write_to_the_rounds(tmp_path):
+    script = """
+import json, os, pathlib, numpy, pullpush
+with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
+    paths = {"credentials/replica-0.pem": os.R_OK, "credentials/worker-1.pem": os.R_OK, "data/replica-0": os.W_OK}
+    if worker.index == 0:
+        accessible = [path for path, mode in paths.items() if os.access(worker.config.resolve_path(path), mode)]
+        pathlib.Path("accessible.json").write_text(json.dumps(accessible))
+    while worker.begin_round():
+        worker.finish_round(1, 1.0)
+"""
+    options = ["--workers", 2, "--rounds", 1, "--local-steps", 1, "--no-etcd"]
+    run_pullpush("run", *options, sys.executable, "-c", script, cwd=tmp_path)
+    assert (tmp_path / "accessible.json").read_text() == "[]"

@@ -44,7 +44,24 @@ def test_finish_by_across_a_change_to_summer_time(central_european_time, text, e
     assert parse_finish_by(text, NOW) - NOW == timedelta(hours=expected_hours)
 
 
-@pytest.mark.parametrize("text", ["", "8", "25:00", "0s", "2020-01-01T00:00Z", "99999999999999h"])
+@pytest.mark.parametrize(
+    ("now", "text", "expected"),
+    [
+        ("2030-03-30T21:00Z", "02:30", "2030-03-31T01:00Z"),
+        ("2030-03-30T21:00Z", "2030-03-31T02:30", "2030-03-31T01:00Z"),
+        ("2030-10-27T00:10Z", "02:30", "2030-10-27T00:30Z"),
+        ("2030-10-27T00:45Z", "02:30", "2030-10-27T01:30Z"),
+        ("2030-10-27T01:10Z", "02:30", "2030-10-27T01:30Z"),
+        ("2030-10-27T01:10Z", "2030-10-27 02:30:00.5", "2030-10-27T01:30:00.5Z"),
+    ],
+)
+def test_finish_by_inside_a_change_of_daylight_saving(central_european_time, now, text, expected):
+    assert parse_finish_by(text, datetime.fromisoformat(now)) == datetime.fromisoformat(expected)
+
+
+@pytest.mark.parametrize(
+    "text", ["", "8", "25:00", "0s", "2020-01-01T00:00Z", "99999999999999h", "2031-01-31T06.30", "2031-01-31+01:00"]
+)
 def test_bad_finish_by_is_refused(text):
     with pytest.raises(ConfigError, match="--finish-by"):
         parse_finish_by(text, NOW)

@@ -100,3 +100,16 @@ def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):
         wait_until(lambda: store.find_last_round() == 9)
     stored_bytes = sum(path.stat().st_size for path in store.directory.rglob("*"))
     assert stored_bytes <= estimate_replica_bytes(cluster.config, worker.layout, 0) <= 1.3 * stored_bytes
+
+
+def test_disk_estimate_includes_the_rule_state_and_the_buffers(tmp_path):
+    tensors = {f"weight{index}": np.zeros(4, np.float32) for index in range(200)} | {"counts": np.zeros(9000, np.int64)}
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=2, quorum=1), worker_count=9) as cluster:
+        with ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.finish_round(500, 1.0)
+        store = Store(cluster.config.get_data_directory("replica-0"))
+        wait_until(lambda: store.find_last_round() == 2 and len(list(store.rounds_directory.glob("*.filter"))) == 1)
+    stored_bytes = sum(path.stat().st_size for path in store.directory.rglob("*"))
+    peak_bytes = stored_bytes + next(store.rounds_directory.glob("00000002.*.filter")).stat().st_size
+    assert peak_bytes <= estimate_replica_bytes(cluster.config, worker.layout, 0) <= 1.5 * peak_bytes

@@ -119,6 +119,7 @@ def test_defaults_that_the_first_release_wrote_out_do_not_pin_a_new_run(tmp_path
     assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
     path.write_text(path.read_text().replace('batch_norm = "fleet"', "freeze_batch_norm_at = 0.5"))
     run_command("init", path, *init_options)  # The batch script of that release repeats its options to resume.
+    path.write_text(path.read_text().replace("[run]", "[run]\nrevoked_workers = []"))
     run_command("init", tmp_path / "new", "--template", path, *init_options[-2:])
     assert Config.load(tmp_path / "new" / "cluster.toml").algorithm == AlgorithmSettings()
     path.write_text(path.read_text().replace("outer_rate = 1.3", "outer_rate = 1.0"))
@@ -209,3 +210,15 @@ def test_unedited_script_resumes_with_another_seed_but_not_with_other_weights(tm
     for weights in (initial + 0.1 * initial[::-1], 2 * initial[::-1]):  # fine-tuned, and unrelated
         np.save(tmp_path / "checkpoint.npy", weights)
         assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+
+
+def test_deleted_cluster_file_is_restored_from_a_bundle_as_the_refusal_advises(tmp_path, init_options):
+    path = tmp_path / "night" / "cluster.toml"
+    run_command("init", path, *init_options)
+    run_id = (path.parent / "credentials" / "run.id").read_text()
+    path.unlink()
+    with pytest.raises(ConfigError, match="copy that back from a bundle"):
+        run_command("init", path, *init_options)
+    shutil.copy(path.parent / "bundles" / "gpu-1" / "cluster.toml", path)
+    run_command("init", path)
+    assert (path.parent / "bundles" / "127.0.0.1" / "credentials" / "run.id").read_text() == run_id

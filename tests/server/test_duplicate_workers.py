@@ -5,15 +5,17 @@ import contextlib
 
 import numpy as np
 import pytest
+from aiohttp import WSCloseCode
 
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError
-from pullpush.protocol.subscription import SUBSCRIBE_PATH
+from pullpush.protocol.subscription import RECLAIM_PATH, SUBSCRIBE_PATH
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 from pullpush.worker.connection import Connection
+from tests.server.test_run_failure import wait_for_leader_status
 
 TENSORS = {"weight": np.zeros(512, np.float32)}
 ROUND_COUNT = 20
@@ -94,3 +96,25 @@ def test_delayed_subscriptions_of_a_dead_process_end_no_worker(config):
         for _ in range(3):
             asyncio.run(replace_subscription())
         assert train(worker) == ROUND_COUNT
+
+
+def test_standby_that_sees_two_processes_in_the_opposite_order_ends_neither(tmp_path):
+    async def reclaim_subscription(config, standby):
+        transport = Transport(config, Identity("worker", "0"))
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(transport.close)
+            first = await stack.enter_async_context(transport.subscribe(standby, SUBSCRIBE_PATH))
+            await first.receive()
+            await stack.enter_async_context(transport.subscribe(standby, RECLAIM_PATH))
+            async for _ in first:
+                pass
+            return first.close_code
+
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=1), use_etcd=True) as cluster,
+        pullpush.Client(cluster.config.path, timeout_seconds=120) as client,
+    ):
+        client.get_head()
+        leader = wait_for_leader_status(client).leader
+        standby = next(server.name for server in cluster.config.get_servers("coordinator") if server.name != leader)
+        assert asyncio.run(reclaim_subscription(cluster.config, standby)) == WSCloseCode.OK

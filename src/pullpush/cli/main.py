@@ -1,10 +1,14 @@
 """The `pullpush` command."""
 
 import atexit
+import contextlib
 import gc
 import importlib.metadata
+import io
+import os
 import signal
 import sys
+import threading
 from typing import Annotated
 
 import typer
@@ -55,8 +59,13 @@ def _read_common_options(
 
 
 def _exit_on_signal(number: int, _: object) -> None:
-    # If unwinding stalls, the alarm ends this process, and with it its children. journal/launcher-processes.md.
-    signal.alarm(_EXIT_TIMEOUT_SECONDS)
+    # If SystemExit is swallowed or unwinding stalls, the timer ends this process, and with it its children. The alarm
+    # does so if the timer cannot run either. journal/launcher-processes.md.
+    signal.alarm(_EXIT_TIMEOUT_SECONDS + 2)
+    timer = threading.Timer(_EXIT_TIMEOUT_SECONDS, os._exit, [128 + number])
+    timer.daemon = True
+    with contextlib.suppress(RuntimeError):  # No thread is available.
+        timer.start()
     sys.exit(128 + number)
 
 
@@ -64,6 +73,8 @@ def main() -> None:
     """Runs a command. An expected failure prints its cause, with no traceback."""
     signal.signal(signal.SIGTERM, _exit_on_signal)
     atexit.register(gc.freeze)  # The last collection, over all imported modules, is a fifth of a short command's time.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="surrogateescape")  # A path need not be UTF-8.
     try:
         app()
     except (PullPushError, OSError) as error:

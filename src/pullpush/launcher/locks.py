@@ -50,6 +50,16 @@ def _list_holder_files(path: Path) -> list[Path]:
     return list(path.parent.glob(f"{path.name} *"))
 
 
+def is_lock_held(path: Path) -> bool:
+    """Returns whether a process is inside `hold_lock(path)`."""
+    with path.open() as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
 def stop_lock_holder(path: Path) -> bool:
     """Sends SIGTERM to the process inside `hold_lock(path)`, and waits for it. Returns False if there is none."""
     with path.open("r+") as file:

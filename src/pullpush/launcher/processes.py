@@ -1,6 +1,7 @@
 """Child processes that can be restarted and that never outlive the process that started them."""
 
 import contextlib
+import errno
 import functools
 import os
 import signal
@@ -15,6 +16,7 @@ from pullpush.errors import ConfigError, WorkerConfigError
 STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
 _LOG_TAIL_BYTES = 8192
+_COMMAND_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENOEXEC, errno.ELOOP, errno.ENAMETOOLONG)
 
 # Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
 # process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
@@ -128,6 +130,8 @@ class ManagedProcess:
                 )
             except OSError as error:
                 self.kill()
+                if error.errno not in _COMMAND_ERRORS:  # Such as a lack of memory or of processes.
+                    raise OSError(error.errno, f"cannot start {self.command[0]!r}: {error.strerror}") from None
                 raise ConfigError(f"cannot start {self.command[0]!r}: {error.strerror}") from None
             os.write(pid_writer, f"{self.pid}\n".encode())
         if self.niceness:

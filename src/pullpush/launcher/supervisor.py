@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Protocol
 
-from pullpush.errors import CrashLoopError
+from pullpush.errors import ConfigError, CrashLoopError
 from pullpush.files import check_pinned_paths
 
 POLL_SECONDS = 0.05
@@ -80,9 +80,7 @@ class Supervisor:
             if entry.restart_at is not None:
                 entry.is_finished = not restart
                 if restart and now >= entry.restart_at:
-                    entry.process.start()
-                    entry.started_at = now
-                    entry.restart_at = None
+                    self._restart_process(entry)
             elif (exit_code := entry.process.get_exit_code()) is None:
                 if now - entry.started_at > self._stable_seconds:
                     entry.failure_count = 0
@@ -92,6 +90,17 @@ class Supervisor:
             else:
                 self._on_failure(entry.process.name)
                 self._record_failure(entry, exit_code, restart and self._should_restart(entry.process.name))
+
+    def _restart_process(self, entry: _Entry) -> None:
+        """A command that started before may start again, so an error counts as one more failure."""
+        try:
+            entry.process.start()
+        except (OSError, ConfigError) as error:
+            entry.last_failure = f"{entry.process.name} did not start: {error}"
+            self._schedule_restart(entry, entry.last_failure)
+        else:
+            entry.started_at = time.monotonic()
+            entry.restart_at = None
 
     def _record_failure(self, entry: _Entry, exit_code: int, restart: bool) -> None:
         description = f"{entry.process.name} {describe_exit(exit_code)}"
@@ -103,6 +112,9 @@ class Supervisor:
             return
         if self._has_progressed(entry.process.name):
             entry.failure_count = 0
+        self._schedule_restart(entry, description)
+
+    def _schedule_restart(self, entry: _Entry, description: str) -> None:
         delay = min(_FIRST_DELAY_SECONDS * 2 ** min(entry.failure_count, 16), _MAX_DELAY_SECONDS)
         entry.failure_count += 1
         entry.restart_at = time.monotonic() + delay

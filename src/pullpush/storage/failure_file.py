@@ -16,7 +16,7 @@ def write_failure_file(directory: Path, reason: str, last_round: int | None = No
     """Tells the run's readers that no more rounds will follow. A round after `last_round` proves a resumption."""
     text = reason if last_round is None else f"{reason}{_ROUND_PREFIX}{last_round}"
     with contextlib.suppress(OSError):  # A full disk must not hide the error itself.
-        write_atomically(directory / FAILURE_FILE_NAME, [text.encode(), b"\n"])
+        write_atomically(directory / FAILURE_FILE_NAME, [text.encode(errors="backslashreplace"), b"\n"])
 
 
 def read_failure_file(config: Config, *, are_servers_running: bool = False) -> str | None:

@@ -122,7 +122,9 @@ def _check_earlier_run_is_absent(config: Config) -> None:
         if (config.credentials_directory / name).exists():
             raise ConfigError(
                 f"{config.credentials_directory} belongs to an earlier run, and {config.path} would be that run again; "
-                f"each run needs a directory of its own, such as {config.path.with_name('NAME') / CLUSTER_FILE_NAME}"
+                f"each run needs a directory of its own, such as {config.path.with_name('NAME') / CLUSTER_FILE_NAME}. "
+                "To go on with the earlier run after deleting its cluster file, copy that back from a bundle; if the "
+                f"run is of no further use, move all of {config.path.parent} aside"
             )
 
 

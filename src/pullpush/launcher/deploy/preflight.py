@@ -10,9 +10,11 @@ from collections.abc import Collection, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct
 
 from pullpush.algorithm.codec import get_encoded_size
+from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
@@ -20,8 +22,10 @@ from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.launcher.deploy.bundles import get_admitted_indices, load_certificate
 from pullpush.launcher.initial_model import check_initial_model
 from pullpush.protocol import routes
+from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.layout import Layout
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -31,6 +35,7 @@ _MAX_CLOCK_OFFSET_SECONDS = 10.0
 _MAX_PROBED_HOST_COUNT = 3
 _SLOW_LINK_SECONDS = 10.0
 _RECORD_BYTES_PER_WORKER = 100
+_MANIFEST_BYTES_PER_TENSOR = 200
 _FILE_OVERHEAD_BYTES = 4096
 _DISK_MARGIN = 1.2
 
@@ -150,12 +155,16 @@ def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
 def estimate_replica_bytes(config: Config, layout: Layout, first_round: int) -> int:
     """Returns the bytes that a replica stores for the rounds from `first_round` to the last."""
     round_count = config.run.rounds + 1 - first_round
-    round_bytes = get_encoded_size(layout.value_count, config.algorithm.download_bits) + layout.buffer_size
-    round_bytes += _RECORD_BYTES_PER_WORKER * config.worker_count + 2 * _FILE_OVERHEAD_BYTES
-    snapshot_bytes = 8 * layout.value_count + layout.buffer_size
+    channel_bytes = sum(channel.size for channel in create_channels(CHANNELS, layout).values())
+    round_bytes = get_encoded_size(layout.value_count, config.algorithm.download_bits) + channel_bytes
+    round_bytes += _RECORD_BYTES_PER_WORKER * config.worker_count + 3 * _FILE_OVERHEAD_BYTES
+    part_count = choose_slice_count(config, layout) + len(CHANNELS)
+    snapshot_bytes = 8 * layout.value_count + channel_bytes + part_count * _FILE_OVERHEAD_BYTES
     snapshot_count = math.ceil(round_count / config.run.snapshot_interval)
-    constant_bytes = layout.constant_size if first_round == 0 else 0
-    return round_count * round_bytes + snapshot_count * snapshot_bytes + constant_bytes
+    constant_bytes = layout.constant_size + _MANIFEST_BYTES_PER_TENSOR * len(layout.specs) if first_round == 0 else 0
+    rule_state = FilterState(np.zeros(0, np.float32), config.worker_count, len(layout.get_specs("parameter")))
+    rule_bytes = 2 * rule_state.values.nbytes  # The head's and the open round's.
+    return round_count * round_bytes + snapshot_count * snapshot_bytes + constant_bytes + rule_bytes
 
 
 def check_disks(config: Config, layout: Layout, statuses: Mapping[str, ReplicaStatus]) -> Iterator[Finding]:

@@ -5,7 +5,7 @@ import contextlib
 import msgspec
 
 from pullpush.client import Client
-from pullpush.config import Config
+from pullpush.config import Config, is_first_release_file
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.inspection.summary import SUMMARY_FILE_NAME
 from pullpush.storage.store import Store
@@ -20,7 +20,8 @@ class _Summary(msgspec.Struct):
 def find_revoked_workers(config: Config) -> set[int]:
     """Combines every source, because the servers are usually stopped and `revoke` may have run on another machine."""
     revoked = set(config.revoked_workers) | read_revocations(config)
-    is_known = True
+    is_first_release_run = is_first_release_file(config.path) and config.credentials_directory.is_dir()
+    is_known = config.run.revoked_workers is not None or not is_first_release_run
     with contextlib.suppress(FileNotFoundError, ValueError):
         summary = msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
         revoked.update(summary.revoked or ())
@@ -37,6 +38,7 @@ def find_revoked_workers(config: Config) -> set[int]:
     if not is_known:
         raise ConfigError(
             f"{config.path}: release 0.1.0 stored this run's revoked workers only on its servers, which do not answer; "
-            "start them, use its archive's cluster file, or set run.revoked_workers in this file ([] for none)"
+            "start them with this release, use its archive's cluster file, or set run.revoked_workers in this file "
+            "([] for none)"
         )
     return revoked

@@ -1,5 +1,6 @@
 """All servers of a run as processes on this machine, bound to loopback."""
 
+import asyncio
 import contextlib
 import math
 import string
@@ -13,8 +14,11 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.inspection.server_health import probe_servers
+from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
+from pullpush.launcher.locks import is_lock_held
 from pullpush.launcher.processes import stop_processes
 from pullpush.launcher.topology import create_server_process, plan_servers
 from pullpush.protocol.replica_view import ReplicaSets
@@ -60,6 +64,13 @@ def has_stored_final_round(config: Config) -> bool:
     return any(ReplicaSets.from_record(record, config).has_majority(final_records) for record in final_records.values())
 
 
+def _are_servers_running(config: Config) -> bool:
+    """Returns whether `pullpush server` uses the data directory, or a server answers with this run's certificate."""
+    if any(map(is_lock_held, config.resolve_path(config.run.data_directory).glob("server-*.lock"))):
+        return True
+    return len(asyncio.run(probe_servers(config)).problems) < len(config.servers)
+
+
 class LocalCluster:
     """The servers of a loopback cluster file. Leaving the `with` block stops them; a dead one is not restarted.
 
@@ -101,9 +112,9 @@ class LocalCluster:
 
     @classmethod
     def resume(cls, config: Config) -> Self:
-        """Reserves a stopped run's ports, and moves a server whose port another process has taken since.
+        """Reserves a stopped run's ports, and moves the servers whose ports other processes have taken since.
 
-        If several servers' ports are in use, they may be this run's own servers, so none is moved and `start` refuses.
+        If those are this run's own servers, none is moved and `start` refuses.
         """
         ports = PortReservations()
 
@@ -116,7 +127,11 @@ class LocalCluster:
             return replace(server, port=port, peer_port=peer_port)
 
         servers = tuple(map(reserve_ports, config.document.servers))
-        if len(set(servers) - set(config.document.servers)) == 1:
+        if servers != config.document.servers and not _are_servers_running(config):
+            moved_members = [server for server in servers if server.peer_port != config.servers[server.name].peer_port]
+            if len(moved_members) > 1:  # Their disks name the old ports, so no quorum would admit them again.
+                for member in config.get_servers("etcd"):
+                    EtcdDirectory(config.get_data_directory(member.name)).move_aside()
             config = Config(replace(config.document, servers=servers), config.path)
             config.document.save(config.path)
         return cls(config, ports)

@@ -8,6 +8,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
@@ -37,6 +38,12 @@ class LocalOptions:
     finish_by: str | None
     use_etcd: bool | None
     output_directory: Path | None
+
+    def __post_init__(self) -> None:
+        try:
+            msgspec.json.encode([self.fixed_options, self.finish_by])
+        except UnicodeEncodeError as error:
+            raise ConfigError(f"the argument {error.object!a} is not UTF-8, so launch.json cannot store it") from None
 
     @property
     def fixed_options(self) -> dict[str, Any]:

@@ -43,7 +43,9 @@ class Subscriptions:
         """Streams announcements and receives reports until the subscription ends."""
         websocket = await call.accept_websocket(_MAX_REPORT_BYTES)
         if previous := self._superseded.get(worker):
-            code = DUPLICATE_CLOSE_CODE if call.request.path == RECLAIM_PATH else REPLACED_CLOSE_CODE
+            code = REPLACED_CLOSE_CODE
+            if call.request.path == RECLAIM_PATH:
+                code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
         self._notify_leader()

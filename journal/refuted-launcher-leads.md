@@ -1,0 +1,8 @@
+# Suspected bugs of the commands that did not occur
+
+| Suspicion | Result |
+|---|---|
+| A live `verify` reports a pending snapshot as damage. | A replica finishes the snapshot of round r before it prepares round r + 2. `verify` skips a missing part of the last two rounds, and a server waits for the write. 44 verifications during two runs with a snapshot every one or two rounds all passed, 25 from the directories and 19 from the servers. |
+| `status` gives a traceback against servers of 0.1.0. | Against both revisions, `status` and `metrics` end with `version: coordinator-0 speaks protocol 2, not 4` (or 3), and `check` reports the same. |
+| An incomplete archive as a template drops its revocations. | It is refused: `test_incomplete_archive_is_refused_as_a_template`. |
+| `init` wrongly refuses a directory whose `cluster.toml` was deleted. | The refusal is [WRONG-4](wrong-4-second-cluster-file.md)'s fix: the same options may mean the old run or the next night. It did not say how to go on, and now does: `test_deleted_cluster_file_is_restored_*`. |
