@@ -1,6 +1,39 @@
 # TEST-3: tests were changed after a failure, with no second reader
 
-**Found by** the review of f832a16. They are the tolerance and workload of `check_average`, a `tanh` in
-test_model_contents.py, and four bounds in test_weights.py.
+**Found by** the review of f832a16. A second reader, who wrote none of the tests or fixes, has now read those changes, and every
+change to an existing test or harness file from f832a16 to dffda8f.
 
-**Open.** Neither these nor the tests that changed in 0.2.0 have had a second reader.
+## Weakened, and restored
+
+| Test | Change | Verdict and action |
+|---|---|---|
+| `check_average` | The tolerance went from 2% to 3%, and the known update got one largest value per block. | The workload had to change: with equal magnitudes, error feedback legitimately reaches half a step. The tolerance did not. Its worst case of 2.3% added the rounding of trusts to that of values, but no comparison has both. The largest error in 343 rounds under faults was 0.8%. It is 2% again. |
+| test_batch_norm.py | Every test moved from round 1 to round 2. | 20 cases failed in round 1, where the first layer is now refitted to their skewed inputs, as WRONG-2's fix intends. But no scripted, compiled or bfloat16 model went through that refit any more. The tests that train a round now run in both, and pass. Those that only calibrate stay in round 2, since the round number decides nothing but the refit. |
+| test_regressions.py, `test_leader_adopts_a_record_...` | The harness empties the returning replica, as LOSS-8's fix requires of the operator. | It did so before any round had to commit, so the original stall beside that record would have passed. Three rounds must now commit first. Despite the test's name, the record is given up and not adopted. |
+| test_archive.py | An unindexed archive with rounds 0 to 4 and timings to round 1 had to fail `verify`. It now must fail only if the timings are older than `rounds/`. | Weaker, as the product is: f832a16 refused a copy of such an archive, and 0.2.0 accepts it if the copy wrote the timings last. The old case is back as an expected failure of [LOSS-11](loss-11-unindexed-archives.md). The truncated timings in `test_archive_of_an_unfinished_run_...` are right, since the old input is LOSS-11's partial archive. |
+| `_orphan_record` in the harness | It waits for the holder to diverge, and empties it. | As strict, but it waited while overlapping faults were in force, which could stall a correct system. The step is now deferred. |
+
+## As strict as before
+
+| Test | Change | Reason |
+|---|---|---|
+| test_weights.py | Four bounds were restored in df5ac63, and `Fleet` moved to the harness. | All four equal their values before 860898e. `Fleet` only gained tensor sketches. |
+| test_model_contents.py | A `tanh` before BatchNorm. | The bias had a gradient of zero, so the assertion that it changes tested rounding. The assertions are the same. |
+| `cnn`'s rate and weight decay | Changed in 022f3fc. | That commit changes no test. It tunes the task on seeds 0 to 3, and the baseline has a grid of its own. [minorities.md](minorities.md) says that the effect under attack was not isolated. |
+| test_resume.py | Two generations must differ, where they had to increase. | The order came from the clock, which is LOSS-6. `test_unrelated_resume_does_not_displace_a_running_majority` covers both orders. The orphan test also requires the aggregate now. |
+| test_commit_log.py, with dffda8f | The member's monitor is paused, and the damage is repeated until etcd serves it. | Only the setup changed. The first read must still fail on the damage, and the second must return the record. test_stale_servers.py covers the monitor. |
+| test_deployment.py, test_documented_commands.py | Bundles have `host.name`, and their file has a revision. | The sets of files and the document are still compared exactly. |
+| histories.py, test_parent_chain.py, test_orphaned_record.py | The setup deletes a record before it writes another. | `write_record` no longer overwrites. The resulting files are the same. |
+| test_blob_cache.py, builders.py, test_sketch.py, toy_method.py, test_weight_copies.py, test_pacing.py | New methods, fields and parameters. | No existing assertion or default changed. |
+| test_simulation.py | Another pattern for a cache file's name. | The file must still exist. |
+| defects.py | The unfenced leader renews its lease, and deletes the record that it replaces. | This is the broken server. The checker must still report it with the same message. |
+| cluster_files.py | A removed replica is no longer listed again. | Stricter. |
+
+The other changed files only gained tests.
+
+## Outside scripts that no longer reach their trigger
+
+| Bug | The script | The project's tests |
+|---|---|---|
+| LOSS-3 | Needs two server hosts to commit while one lags, which the fix forbids. | Weaker: they checked the placement, but replaced no host. `test_replacing_the_first_of_two_hosts_...` now does, on real processes, and fails on f832a16. A file that already has two replicas on one of two hosts gets an error from `check`, and is not otherwise protected. |
+| HANG-4 | Needs the edited standby to be elected beside an eligible one, which the fix avoids. | Weaker: they let a transient `failed` pass, which ends `wait`, and had no failover. They now reject that state, which fails on f832a16, and kill the leader twice beside an edited standby. |
