@@ -9,7 +9,6 @@ descendant leads. The guard's working directory is `/proc/PID`, so a reused pid 
 
 **Rejected.** A session per child gets a scheduler autogroup of its own, which cancels the workers' niceness.
 
-**Limit.** A daemon that has left both the tree and the group is not found; `test_daemon_ends_with_the_launcher` is expected to fail.
-A subreaper would find it only while the launcher lives, and a control group needs privileges.
+A process that has left both the tree and the group is the subject of [HANG-57](hang-57-orphaned-workers.md).
 
 **Tests.** `test_command_in_a_process_group_of_its_own_ends_with_the_launcher` in `tests/cli/test_launcher_faults.py`.

@@ -5,6 +5,6 @@
 **Cause.** The passed deadline ended the polling before its first status.
 
 **Fix.** Before it exports a round that is not final, `wait` asks the leader for its state, or without one reads `failure.txt`.
-Repeating `run` is documented to resume a failed run, so after the deadline it still exports the newest round and exits with 7.
+[WRONG-49](wrong-49-late-run.md) is the same mistake in `run`.
 
 **Test.** `test_wait_that_starts_after_finish_by_reports_the_failure` in tests/server/test_run_failure.py.

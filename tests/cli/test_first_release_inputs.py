@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness.clusters import LARGE_RUN_SETTINGS
+from harness.clusters import LARGE_RUN_SETTINGS, start_array_cluster
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError
@@ -71,3 +71,10 @@ def test_second_copy_of_a_truncated_archive_without_an_index_fails_verification(
     os.utime(archive / "rounds", (1, 1))  # as after a plain `cp -r` that copies timings.jsonl last
     with pytest.raises(IntegrityError, match="incomplete"):
         run_command("verify", archive)
+
+
+def test_template_whose_servers_speak_another_protocol_is_refused(tmp_path, monkeypatch):
+    with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, RunSettings(rounds=1)) as cluster:
+        monkeypatch.setattr("pullpush.transport.client.PROTOCOL_VERSION", 99)
+        with pytest.raises(ConfigError, match=r"speaks protocol \d+, not 99; start its servers with this release"):
+            find_revoked_workers(cluster.config)

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,9 +14,11 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings
-from pullpush.errors import CrashLoopError
+from pullpush.errors import CrashLoopError, OverdueError
+from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
@@ -82,7 +85,6 @@ def test_command_in_a_process_group_of_its_own_ends_with_the_launcher(command, i
         wait_until(lambda: not any(map(is_alive, descendants)), 20)
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-13: a daemon is in neither the process tree nor the process group")
 def test_daemon_ends_with_the_launcher(tmp_path):
     pid_path = tmp_path / "pid"
     command = ["setsid", "--fork", "sh", "-c", 'echo $$ > "$0"; exec sleep 60', str(pid_path)]
@@ -250,3 +252,31 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
     options = ["--workers", 2, "--rounds", 1, "--local-steps", 1, "--no-etcd"]
     run_pullpush("run", *options, sys.executable, "-c", script, cwd=tmp_path)
     assert (tmp_path / "accessible.json").read_text() == "[]"
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_orphan_of_a_killed_wrapper_ends_with_the_launcher(is_killed):
+    arguments = [sys.executable, "-c", LAUNCHER, "sh", "-c", "timeout 60 sleep 60; true"]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
+        launcher.stdout.readline()
+        parent = psutil.Process(launcher.pid)
+        orphan = wait_until(lambda: next((child for child in parent.children(True) if child.name() == "sleep"), None))
+        wrapper = orphan.parent().parent()
+        wrapper.kill()
+        wait_until(lambda: not is_alive(wrapper))
+        if is_killed:
+            launcher.kill()
+        else:
+            os.write(launcher.stdin.fileno(), b"\n")
+        wait_until(lambda: not is_alive(orphan), 20)
+
+
+def test_missed_deadline_is_detected_although_the_first_worker_is_revoked(tmp_path, monkeypatch):
+    monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
+    run = RunSettings(rounds=9, quorum=1, finish_by=datetime(2020, 1, 1, tzinfo=UTC))
+    with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, run, worker_count=2) as cluster:
+        with pullpush.Client(cluster.config.path) as client:
+            client.get_head()
+            client.revoke(0)
+        with pytest.raises(OverdueError):
+            run_workers(cluster.config, LOOPBACK, ["sleep", "30"])

@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 import threading
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -222,3 +222,25 @@ def test_deleted_cluster_file_is_restored_from_a_bundle_as_the_refusal_advises(t
     shutil.copy(path.parent / "bundles" / "gpu-1" / "cluster.toml", path)
     run_command("init", path)
     assert (path.parent / "bundles" / "127.0.0.1" / "credentials" / "run.id").read_text() == run_id
+
+
+def test_time_of_day_after_an_exported_template_means_the_next_night(tmp_path, init_options):
+    def create_run(name, *options):
+        run_command("init", tmp_path / name, *options, "--finish-by", time_of_day)
+        return Config.load(tmp_path / name / "cluster.toml").run.finish_by
+
+    time_of_day = f"{datetime.now() + timedelta(hours=5):%H:%M}"
+    deadline = create_run("night", *init_options)
+    options = ["--template", tmp_path / "night" / "cluster.toml", *init_options[-2:]]
+    assert create_run("second-attempt", *options) == deadline
+    (tmp_path / "night" / "summary.json").write_text('{"revoked": []}')
+    assert create_run("next-night", *options) > deadline
+
+
+def test_failed_run_that_is_repeated_after_its_deadline_is_not_exported(tmp_path):
+    options = ["--workers", 1, "--rounds", 3, "--no-etcd", "--output-directory", tmp_path]
+    command = [*SCRIPT, "--fault", "diverge"]
+    run_pullpush("run", *options, *command, expected_code=4)
+    assert "diverged" in run_pullpush("run", *options, "--finish-by", "0.1s", *command, expected_code=4).stderr
+    assert "diverged" in (tmp_path / "failure.txt").read_text()
+    assert not (tmp_path / "model.safetensors").exists()

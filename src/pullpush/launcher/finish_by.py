@@ -22,11 +22,16 @@ def parse_finish_by(text: str, now: datetime) -> datetime:
     raise ConfigError(f"--finish-by {text} is in the past")
 
 
+def is_time_of_day(text: str) -> bool:
+    """Returns whether `text` has a form like 06:00."""
+    return re.fullmatch(r"\d\d?:\d\d(:\d\d)?", text) is not None
+
+
 def _list_candidates(text: str, now: datetime) -> list[datetime]:
     if re.fullmatch(r"(\d+(\.\d+)?[hms])+", text):
         seconds = sum(float(count) * _UNIT_SECONDS[unit] for count, unit in re.findall(r"([\d.]+)(.)", text))
         return [now + timedelta(seconds=seconds)]
-    if re.fullmatch(r"\d\d?:\d\d(:\d\d)?", text):
+    if is_time_of_day(text):
         today = datetime.combine(now.astimezone().date(), time(*map(int, text.split(":"))))  # type: ignore[arg-type]
         return _resolve_local_time(today) + _resolve_local_time(today + timedelta(days=1))
     if not _ISO_PATTERN.fullmatch(text):

@@ -4,6 +4,8 @@ import contextlib
 import errno
 import functools
 import os
+import re
+import secrets
 import signal
 import subprocess
 import time
@@ -17,15 +19,19 @@ STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
 _LOG_TAIL_BYTES = 8192
 _COMMAND_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENOEXEC, errno.ELOOP, errno.ENAMETOOLONG)
+_TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
+"""Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
 
 # Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
 # process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
+# $1 is the value of _TOKEN_VARIABLE.
 _GUARD_SCRIPT = """
 trap '' HUP INT TERM
 list_tree() { echo "$1 -$1"; for child in $(cat /proc/$1/task/*/children); do list_tree "$child"; done; }
 read pid <&1 && cd "/proc/$pid" || cd /
 read line
 read fields < stat && kill -s KILL $(list_tree "$pid")
+kill -s KILL $(grep -lsF "$1" /proc/[0-9]*/environ | cut -d / -f 3)
 kill -s KILL 0
 """
 
@@ -45,6 +51,20 @@ def _list_process_tree(pid: int) -> list[int]:
                 for child in (thread_directory / "children").read_text().split():
                     pids += _list_process_tree(int(child))
     return pids
+
+
+def _kill_marked_processes(tokens: Collection[str]) -> None:
+    """Kills the processes whose _TOKEN_VARIABLE is one of `tokens`, on Linux. Repeats until none has forked."""
+    killed_paths: set[Path] = set()
+    killed_count = -1
+    while tokens and len(killed_paths) > killed_count:
+        killed_count = len(killed_paths)
+        for path in set(Path("/proc").glob("[0-9]*")) - killed_paths:
+            with contextlib.suppress(OSError):
+                match = re.search(rf"{_TOKEN_VARIABLE}=(\w+)", (path / "environ").read_text("latin-1"))
+                if match and match[1] in tokens:
+                    os.kill(int(path.name), signal.SIGKILL)
+                    killed_paths.add(path)
 
 
 def _signal_groups(group_ids: Collection[int], number: int) -> None:
@@ -76,6 +96,7 @@ class ManagedProcess:
         self._process: subprocess.Popen[bytes] | None = None
         self._guard: subprocess.Popen[bytes] | None = None
         self._terminated_pids: set[int] = set()
+        self._token: str | None = None
         self._log_offset = 0
         self._config_error_path: Path | None = None
 
@@ -112,8 +133,9 @@ class ManagedProcess:
             pid_reader, pid_writer = os.pipe()
             stack.callback(os.close, pid_reader)
             stack.callback(os.close, pid_writer)
+            token = self._token = secrets.token_hex(16)
             self._guard = subprocess.Popen(
-                ["/bin/sh", "-c", _GUARD_SCRIPT],
+                ["/bin/sh", "-c", _GUARD_SCRIPT, "guard", token],
                 stdin=_get_guard_pipe(),
                 stdout=pid_reader,
                 stderr=null,
@@ -125,7 +147,7 @@ class ManagedProcess:
                     stdin=null,
                     stdout=log,
                     stderr=log,
-                    env={**os.environ, **self.environment},
+                    env={**os.environ, **self.environment, _TOKEN_VARIABLE: token},
                     process_group=self._guard.pid,
                 )
             except OSError as error:
@@ -157,6 +179,10 @@ class ManagedProcess:
 
     def kill(self) -> None:
         """Sends SIGKILL to the command and its descendants, and waits for the command."""
+        _kill_marked_processes(self._kill_tree())
+
+    def _kill_tree(self) -> set[str]:
+        """Kills the process tree and the group. Returns the token of the orphans that may remain, if there is one."""
         self.send_signal(signal.SIGKILL)
         # Without a timeout, `wait` hangs on Popen's lock if an interrupt landed inside an earlier `poll`.
         self.wait(_KILL_TIMEOUT_SECONDS)
@@ -164,6 +190,8 @@ class ManagedProcess:
         self._guard = None
         if guard:
             guard.wait()
+        token, self._token = self._token, None
+        return {token} if token else set()
 
     def read_log_tail(self, line_count: int = 15) -> str:
         """Returns the last lines that the latest start wrote to the log, for error messages."""
@@ -204,6 +232,8 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
     deadline = time.monotonic() + timeout_seconds
     for process in processes:
         process.send_signal(signal.SIGTERM)
+    tokens: set[str] = set()
     for process in processes:
         process.wait(max(0.0, deadline - time.monotonic()))
-        process.kill()
+        tokens |= process._kill_tree()
+    _kill_marked_processes(tokens)  # One scan of /proc, since a scan for each process takes quadratic time.

@@ -16,12 +16,13 @@ from pullpush.algorithm.settings import Rule
 from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
-from pullpush.inspection.summary import OUTPUT_FILE_NAMES
+from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
 from pullpush.launcher.deploy.bundles import RUN_ID_FILE_NAME
 from pullpush.launcher.deploy.revocations import find_revoked_workers
-from pullpush.launcher.finish_by import parse_finish_by
+from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.topology import plan_servers
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
+from pullpush.storage.store import Store
 from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
@@ -46,7 +47,7 @@ class ClusterPlan:
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
         if not path.exists():
-            finish_by = parse_finish_by(self.finish_by, datetime.now(UTC)) if self.finish_by else None
+            finish_by = self._resolve_finish_by(self.finish_by) if self.finish_by else None
             if self.template and self.template.resolve().parent == path.resolve().parent:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
@@ -72,6 +73,16 @@ class ClusterPlan:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
         _claim_credentials(config)
         return config
+
+    def _resolve_finish_by(self, text: str) -> datetime:
+        """A run that succeeds ends before its deadline, so the same time of day then means that of the next night."""
+        finish_by = parse_finish_by(text, datetime.now(UTC))
+        if self.template and is_time_of_day(text) and Config.load(self.template).run.finish_by == finish_by:
+            directory = self.template.parent
+            if (directory / SUMMARY_FILE_NAME).exists() or Store(directory).rounds_directory.is_dir():
+                finish_by = parse_finish_by(text, finish_by)
+        print(f"The run's finish_by is {finish_by.isoformat(timespec='seconds')}", file=sys.stderr)
+        return finish_by
 
     def _create_document(self, path: Path, finish_by: datetime | None) -> ClusterFile:
         document = self._load_template(self.template) if self.template else self._plan_hosts(path)

@@ -116,7 +116,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
         for process in processes.values():
             process.collect_config_errors(state_directory)
-        overdue_monitor = OverdueMonitor(config.path, indices[0])
+        overdue_monitor = OverdueMonitor(config.path, indices)
         _supervise(list(processes.values()), should_restart=should_restart, on_poll=overdue_monitor.poll)
     if config_errors:
         raise config_errors[0]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -36,9 +37,9 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
 class OverdueMonitor:
     """Detects a run that is stalled after `run.finish_by`. A clock that is ahead cannot stop a run that commits."""
 
-    def __init__(self, cluster_file: Path, index: int) -> None:
+    def __init__(self, cluster_file: Path, indices: Sequence[int]) -> None:
         self._cluster_file = cluster_file
-        self._index = index
+        self._indices = indices
         self._checked_at = time.monotonic()
         self._has_previous_head = False
         self._previous_head: Commit | None = None
@@ -55,7 +56,7 @@ class OverdueMonitor:
             if finish_by is None or datetime.now(UTC) < finish_by:
                 self._has_previous_head = False
                 return
-            head = _read_head(self._cluster_file, self._index)
+            head = self._read_head_as_any_worker()
             if self._has_previous_head and head == self._previous_head:
                 raise OverdueError(
                     f"run.finish_by = {finish_by.isoformat()} has passed, and no round was committed in "
@@ -63,6 +64,12 @@ class OverdueMonitor:
                 )
             self._has_previous_head = True
             self._previous_head = head
+
+    def _read_head_as_any_worker(self) -> Commit | None:
+        for index in self._indices[:-1]:
+            with contextlib.suppress(_RevokedError):
+                return _read_head(self._cluster_file, index)
+        return _read_head(self._cluster_file, self._indices[-1])
 
 
 def _read_head(cluster_file: Path, index: int) -> Commit | None:

@@ -6,10 +6,15 @@ import msgspec
 
 from pullpush.client import Client
 from pullpush.config import Config, is_first_release_file
-from pullpush.errors import ConfigError, PullPushError
+from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.inspection.summary import SUMMARY_FILE_NAME
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import read_revocations
+
+_REMEDY = (
+    "start its servers with this release, use its archive's cluster file, or set run.revoked_workers in this file "
+    "([] for none)"
+)
 
 
 class _Summary(msgspec.Struct):
@@ -30,6 +35,8 @@ def find_revoked_workers(config: Config) -> set[int]:
         with Client(config.path.parent) as client:
             # An incomplete archive raises IntegrityError, since its missing rounds may hold revocations.
             return revoked.union(client.get_head().revoked, client.get_revoked_workers())
+    if config.run.revoked_workers is None and (refusal := _find_version_refusal(config)):
+        raise ConfigError(f"{config.path}: this run's revoked workers cannot be read, since {refusal}; {_REMEDY}")
     with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
         revoked.update(client.get_revoked_workers())
         revoked.update(client.get_head().revoked)
@@ -38,7 +45,17 @@ def find_revoked_workers(config: Config) -> set[int]:
     if not is_known:
         raise ConfigError(
             f"{config.path}: release 0.1.0 stored this run's revoked workers only on its servers, which do not answer; "
-            "start them with this release, use its archive's cluster file, or set run.revoked_workers in this file "
-            "([] for none)"
+            f"{_REMEDY}"
         )
     return revoked
+
+
+def _find_version_refusal(config: Config) -> str | None:
+    """Returns the reply of servers that still run an earlier release."""
+    try:
+        with Client(config.path, timeout_seconds=0) as client:
+            client.get_status()
+    except PullPushError as error:
+        if isinstance(error, RefusedError) and error.reason == "version":
+            return error.detail
+    return None

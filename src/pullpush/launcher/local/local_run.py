@@ -46,6 +46,8 @@ class LocalRun:
         self.cluster = cluster
         self.config = cluster.config
         self._record = record
+        self._earlier_failure = read_failure_file(self.config)
+        self._first_round = _find_last_round(self.config)
 
     @classmethod
     @contextlib.contextmanager
@@ -163,7 +165,10 @@ class LocalRun:
             if monitor.is_final:
                 wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
             with Client(self.config) as client:
-                wall_seconds = client.get_head().committed_at - self._record.started_at
+                head = client.get_head()
+                self._check_earlier_failure(head)
+                monitor.check_failure(client)
+                wall_seconds = head.committed_at - self._record.started_at
                 summary = write_run_outputs(
                     client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
                 )
@@ -171,6 +176,12 @@ class LocalRun:
             if monitor.is_final:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
+
+    def _check_earlier_failure(self, head: Record) -> None:
+        """Raises RunFailedError if `finish_by` passed before a failed run committed again."""
+        has_resumed = head.commit.is_final or head.round > max(self._first_round, 0)
+        if self._earlier_failure not in (None, OVERDUE_REASON) and not has_resumed:
+            raise RunFailedError(f"the run failed: {self._earlier_failure}\nGive a later --finish-by to resume it")
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""

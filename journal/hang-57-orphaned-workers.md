@@ -1,0 +1,15 @@
+# HANG-57: the child of a killed wrapper survived, and blocked its restart
+
+**Found by** the tester of the operator's tools. After SIGKILL of a shell that ran `timeout python train.py`, the worker lived on. Its
+replacement was refused as a duplicate, and `run` exited with 2. A daemon that a script detaches outlived the launcher too.
+
+**Cause.** Such a process is in neither the child's tree nor its process group.
+
+**Fix.** Each start gets a random `PULLPUSH_PROCESS_TOKEN` in its environment. Before a restart and at the end, the launcher kills every
+process whose `/proc/PID/environ` has it. After a SIGKILL of the launcher, the guards do.
+
+**Rejected.** A subreaper finds orphans only while the launcher lives, and a control group needs privileges.
+
+**Cost and limits.** One or two scans of `/proc` per restart. An orphan that was started with a cleared environment is not found.
+
+**Tests.** `test_orphan_of_a_killed_wrapper_*` and `test_daemon_ends_with_the_launcher` in `tests/cli/test_launcher_faults.py`.
