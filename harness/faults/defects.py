@@ -16,7 +16,7 @@ from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
-from pullpush.server.coordinator import attempt, replica_watch
+from pullpush.server.coordinator import attempt, leader, replica_watch
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
 from pullpush.storage import replica_source
@@ -182,3 +182,14 @@ def delay_reread_past_run_end(name):
     if name == "reader-0":
         Client.get_model = get_model_late
         threading.Thread(target=delay_exit).start()
+
+
+def delay_announcement(name):
+    """Widens the time in which readers can see a round that the leader has not announced."""
+    commit_record = leader.commit_record
+
+    async def commit_and_sleep(*arguments):
+        await commit_record(*arguments)
+        await asyncio.sleep(0.5)
+
+    leader.commit_record = commit_and_sleep

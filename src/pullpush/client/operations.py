@@ -13,6 +13,7 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
+from pullpush.transport.credentials import read_revocations
 
 
 async def call_leader(transport: Transport, route: MessageRoute[Request, Reply], message: Request) -> Reply:
@@ -32,6 +33,7 @@ async def call_leader(transport: Transport, route: MessageRoute[Request, Reply],
 
 def resume_replicas(reader: RunReader, round_number: int) -> None:
     """Carries out `Client.resume` as a two-phase commit. Only the second phase gives up any round."""
+    reader.run_read(lambda _: _restore_revocations(reader), refresh=False)
     resumption, view = reader.run_read(lambda _: _hold_heads(reader, round_number), refresh=False)
 
     async def store_decision() -> None:
@@ -46,8 +48,19 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
     reader.run_read(lambda _: store_decision(), refresh=False)
 
 
+async def _restore_revocations(reader: RunReader) -> None:
+    """Sends the replicas the revocations that this machine has recorded, since only an absent one may hold them."""
+    transport = reader.get_transport()
+    revoked = frozenset(read_revocations(transport.config))
+    view = await reader.replicas.read_view()
+    names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
+    _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)
+    if errors:
+        raise UnavailableError(f"{'; '.join(errors)}; no round was given up")
+
+
 async def _call_replicas(
-    transport: Transport, names: Collection[str], route: MessageRoute[Resumption, Reply], resumption: Resumption
+    transport: Transport, names: Collection[str], route: MessageRoute[Request, Reply], message: Request
 ) -> tuple[dict[str, Reply], list[str]]:
     """Returns the replies by replica, and the errors of the other replicas."""
     replies: dict[str, Reply] = {}
@@ -55,7 +68,7 @@ async def _call_replicas(
 
     async def call_replica(name: str) -> None:
         try:
-            replies[name] = await transport.call(name, route, resumption, idle_seconds=5)
+            replies[name] = await transport.call(name, route, message, idle_seconds=5)
         except UnavailableError as error:
             errors.append(str(error))
 

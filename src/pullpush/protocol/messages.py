@@ -182,6 +182,13 @@ class RunFailure(Struct, frozen=True):
     reason: str
 
 
+class AdoptedMembership(Struct, frozen=True):
+    """Leader to replica: the open round's membership, which is in no record yet. Replicas keep it like a RunFailure."""
+
+    sequence: int
+    membership: Membership
+
+
 class ReplicaStatus(Struct, frozen=True):
     """A replica's newest record. Its answer counts toward a majority only if `is_ready`."""
 
@@ -211,6 +218,7 @@ class ReplicaStatus(Struct, frozen=True):
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
     failure: RunFailure | None = None
+    adopted_membership: AdoptedMembership | None = None
 
     @property
     def head_round(self) -> int:

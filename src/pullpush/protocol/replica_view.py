@@ -8,7 +8,7 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.messages import ReplicaStatus, RunFailure
+from pullpush.protocol.messages import AdoptedMembership, ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 
 _Value = TypeVar("_Value")
@@ -189,6 +189,12 @@ class ReplicaView:
     def revoked(self) -> frozenset[int]:
         """The workers whose revocation some replica has stored."""
         return frozenset().union(*(status.revoked for status in self.statuses.values()))
+
+    @property
+    def adopted_membership(self) -> AdoptedMembership | None:
+        """The newest membership that a leader has sent to some replica."""
+        sent = filter(None, (status.adopted_membership for status in self.statuses.values()))
+        return max(sent, key=lambda adopted: adopted.sequence, default=None)
 
     def has_majority(self, predicate: Callable[[ReplicaStatus], object] = lambda status: True) -> bool:
         """Returns whether a majority of the replicas are ready and satisfy `predicate`."""

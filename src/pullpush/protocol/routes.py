@@ -7,6 +7,7 @@ import msgspec
 
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import (
+    AdoptedMembership,
     Announcement,
     CommitRequest,
     Introduction,
@@ -88,6 +89,8 @@ PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
 COMMIT = MessageRoute[CommitRequest, str]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
+RESTORE_REVOKED = MessageRoute[frozenset[int], bool]("restore-revoked", _OPERATOR)
+SET_MEMBERSHIP = MessageRoute[AdoptedMembership, bool]("set-membership", _COORDINATOR)
 SET_FAILURE = MessageRoute[RunFailure, bool]("set-failure", _COORDINATOR)
 ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)

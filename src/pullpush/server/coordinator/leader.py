@@ -36,7 +36,7 @@ class Leader:
         self, term: Term, view: ReplicaView, subscribed: Set[int], announce_to_workers: Callable[[], None]
     ) -> None:
         self.term = term
-        self._replica_watch = ReplicaWatch(term, view)
+        self._replica_watch = ReplicaWatch(term, view, self._add_revoked)
         self.collector = Collector(term, subscribed, announce_to_workers)
         if failure := view.find_failure(term.run.head):
             self.collector.failure = failure.reason
@@ -44,6 +44,7 @@ class Leader:
         self._round_seconds: deque[float] = deque(maxlen=9)
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._is_finished = False
+        self._newest_swap_round = term.run.head.round
         self.requested_revocations: set[int] = set()
         """Includes those whose write is in flight or has failed, since the log may hold them."""
 
@@ -106,6 +107,7 @@ class Leader:
         # Commit: the log decides, and a majority of the replicas store the record.
         collector.wait_reason = f"committing round {attempt.round} in the commit log"
         record = self._create_record(attempt, reply, membership)
+        self._newest_swap_round = record.round
         await commit_record(config, term.log, term.replicas, term.epoch, run.head, record)
         timings = self._create_timings(attempt, record, weighed_at, prepared_at)
 
@@ -119,6 +121,17 @@ class Leader:
         task = start_task(self._store_timings(timings))
         self._timing_tasks.add(task)
         task.add_done_callback(self._timing_tasks.discard)
+
+    async def wait_for_exposed_head(self, view: ReplicaView, timeout_seconds: float) -> bool:
+        """Returns whether the head has reached every round that a reader can have seen before `view` was read.
+
+        Replicas can store a record, and so expose it, before its commit has returned here.
+        """
+        run = self.term.run
+        if view.has_majority(lambda status: status.head_round <= run.head.round):
+            return True
+        round_number = self._newest_swap_round
+        return await self.collector.changed.wait_until(lambda: run.head.round >= round_number, timeout_seconds)
 
     def get_status(self) -> RunStatus:
         """Returns the state of the run and what it is waiting for."""
@@ -142,10 +155,14 @@ class Leader:
 
     async def _store_revocations(self, workers: Set[int]) -> None:
         await self.term.log.add_revoked(self.term.epoch, workers)
-        self.term.run.revoked |= frozenset(workers)
-        for worker in workers:
-            self.collector.state.remove_worker(worker)
-        self.collector.send_announcement()
+        self._add_revoked(workers)
+
+    def _add_revoked(self, workers: Set[int]) -> None:
+        if new_workers := frozenset(workers - self.term.run.revoked):
+            self.term.run.revoked |= new_workers
+            for worker in new_workers:
+                self.collector.state.remove_worker(worker)
+            self.collector.send_announcement()
 
     def _create_record(self, attempt: Attempt, reply: PrepareReply, membership: Membership) -> Record:
         run = self.term.run

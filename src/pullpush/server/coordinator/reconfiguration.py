@@ -49,6 +49,12 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     return MembershipPlan(adopted)
 
 
+def may_follow(adopted: Membership, committed: Membership) -> bool:
+    """Returns whether an earlier leader can have adopted `adopted` after `committed`."""
+    is_current = (adopted.file_version or FileVersion()) >= (committed.file_version or FileVersion())
+    return is_current and adopted.worker_count >= committed.worker_count
+
+
 def find_file_version(view: ReplicaView, proposed: Membership, known: FileVersion) -> FileVersion | None:
     """Returns the version of the files that propose `proposed`, or None if all are older than `known`."""
     versions = [status.file_version for status in view.ready.values() if status.proposed_membership == proposed]

@@ -29,7 +29,7 @@ from pullpush.protocol.records import (
     resolve_fixed_settings,
 )
 from pullpush.protocol.replica_view import ReplicaView
-from pullpush.server.commit_log.interface import CommitLog, encode_head
+from pullpush.server.commit_log.interface import CommitLog, DeposedError, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
@@ -117,7 +117,13 @@ async def recover_run(
     membership = head.membership if head and head.membership else _choose_first_membership(view, head)
     if head is None:
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)
-        await replicas.call_majority(view.replica_sets, routes.INITIALIZE, lambda _: first_record)
+        try:
+            await replicas.call_majority(view.replica_sets, routes.INITIALIZE, lambda _: first_record)
+        except DeposedError:  # As a ConfigError, it leaves the lead to a coordinator with another copy.
+            raise ConfigError(
+                f"the leader's copy of {config.initial_model_path} differs from the replicas' copies; copy the "
+                "bundles again"
+            ) from None
     elif head != logged:
         _logger.warning("the commit log has another head; restoring round %d from the replicas", head.round)
     if head != logged or head != view.find_majority_head():

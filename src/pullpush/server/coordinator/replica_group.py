@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Set
 from typing import Any, TypeVar
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
@@ -39,6 +39,11 @@ class ReplicaGroup:
         """Returns which replicas the current call is waiting for, and why."""
         causes = (self.errors.get(name, f"{name} has not answered") for name in sorted(self.pending))
         return f"waiting for a majority of replicas: {'; '.join(causes)}"
+
+    def clear_errors(self, healthy_names: Set[str]) -> None:
+        """Forgets the errors of replicas that have recovered since their last call, as can happen in a pause."""
+        for name in healthy_names - self.pending:
+            self.errors.pop(name, None)
 
     async def call_majority(
         self, replica_sets: ReplicaSets, route: MessageRoute[Request, _Reply], create_message: Callable[[str], Request]

@@ -200,6 +200,8 @@ class Coordinator(Service):
                 raise UnavailableError(f"epoch {epoch} has ended")
             if not view.has_majority(leader.term.knows_head):
                 raise UnavailableError(f"no majority of the replicas confirms round {leader.term.run.head.round}")
+            if not await leader.wait_for_exposed_head(view, LEASE_SECONDS):
+                raise UnavailableError(f"round {leader.term.run.head.round + 1} is being committed")
             self._confirmed_at = started_at
 
     def _authorize_worker(self, call: Call) -> int:

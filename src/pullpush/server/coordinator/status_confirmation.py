@@ -16,9 +16,9 @@ _TIMEOUT_SECONDS = 0.6 * STATUS_TIMEOUT_SECONDS
 
 
 async def read_confirmed_status(leader: Leader) -> RunStatus:
-    """Returns the leader's status, without a head if neither the replicas nor the log confirm the term in time.
+    """Returns the leader's status, without a head if the term is not confirmed or a commit does not end in time.
 
-    Raises UnavailableError if either shows that the term has ended.
+    Raises UnavailableError if the replicas or the log show that the term has ended.
     """
     term = leader.term
     view = ReplicaView(term.config, {})
@@ -34,13 +34,15 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
         return None
 
     leadership = start_task(read_leadership())
+    deadline = asyncio.get_running_loop().time() + _TIMEOUT_SECONDS
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_TIMEOUT_SECONDS):
+        async with asyncio.timeout_at(deadline):
             if not is_conclusive(await term.source.read_view(is_enough=is_conclusive)):
                 await asyncio.shield(leadership)
     is_leading = leadership.result() if leadership.done() else None
     if is_leading or view.has_majority(term.knows_head):
-        return leader.get_status()
-    if is_leading is False or view.has_majority():
+        if await leader.wait_for_exposed_head(view, deadline - asyncio.get_running_loop().time()):
+            return leader.get_status()
+    elif is_leading is False or view.has_majority():
         raise UnavailableError(f"epoch {term.epoch} has ended")
     return replace(leader.get_status(), head=None)

@@ -12,7 +12,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.messages import ReplicaStatus, RunFailure
+from pullpush.protocol.messages import AdoptedMembership, ReplicaStatus, RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.server.commit_log.interface import CommitLog
@@ -62,6 +62,7 @@ class Follower:
         self.problem: str | None = "starting"
         self.damage: str | None = None
         self.failure: RunFailure | None = None
+        self._adopted_membership: AdoptedMembership | None = None
 
     def get_status(self) -> ReplicaStatus:
         """Returns the status as of now."""
@@ -81,12 +82,18 @@ class Follower:
             revoked=self.decisions.revoked,
             log_id=self._log_id,
             failure=self.failure,
+            adopted_membership=self._adopted_membership,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
             file_version=file_version,
             unlisted_replicas=self._introductions.list_unlisted_replicas(),
             listed_servers=tuple(spec for spec in self._service.config.servers.values() if spec.role != "aggregator"),
         )
+
+    def adopt_membership(self, adopted: AdoptedMembership) -> None:
+        """Keeps `adopted`, unless it has a newer one."""
+        if self._adopted_membership is None or adopted.sequence >= self._adopted_membership.sequence:
+            self._adopted_membership = adopted
 
     def _report_problem(self, problem: str) -> None:
         if problem != self.problem:
@@ -149,6 +156,8 @@ class Follower:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
         await self._fetch_rule_state(view)
         self.failure = view.find_failure(chain.head) or self.failure
+        if view.adopted_membership:
+            self.adopt_membership(view.adopted_membership)
         if self.is_ready:
             return
         witness_head = logged if registered_id == log_id != NO_LOG_ID else None

@@ -10,11 +10,18 @@ import numpy as np
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import gather_all, race
 from pullpush.config import Config
-from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, pin_path
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
-from pullpush.protocol.messages import CommitRequest, PrepareReply, PrepareRequest, ReplicaStatus, RunFailure
+from pullpush.protocol.messages import (
+    AdoptedMembership,
+    CommitRequest,
+    PrepareReply,
+    PrepareRequest,
+    ReplicaStatus,
+    RunFailure,
+)
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
@@ -52,6 +59,8 @@ class Replica(Service):
         self.add_message_route(routes.COMMIT, self._handle_commit)
         self.add_message_route(routes.ADOPT_LOG, self._handle_adopt_log)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
+        self.add_message_route(routes.RESTORE_REVOKED, self._handle_restore_revoked)
+        self.add_message_route(routes.SET_MEMBERSHIP, self._handle_set_membership)
         self.add_message_route(routes.SET_FAILURE, self._handle_set_failure)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
@@ -129,6 +138,15 @@ class Replica(Service):
         await self._follower.add_decisions(workers, NO_RESUMPTION)
         return True
 
+    async def _handle_restore_revoked(self, call: Call, workers: frozenset[int]) -> bool:
+        await self._follower.add_decisions(workers, NO_RESUMPTION)
+        return True
+
+    async def _handle_set_membership(self, call: Call, adopted: AdoptedMembership) -> bool:
+        await self._require_ready(None)
+        self._follower.adopt_membership(adopted)
+        return True
+
     async def _handle_set_failure(self, call: Call, failure: RunFailure) -> bool:
         await self._require_ready(None)
         if self._chain.head_round > failure.head_id.round:
@@ -152,7 +170,7 @@ class Replica(Service):
                 state.load_tensors(load_initial_model(path)[0])
                 state.check_hash(record.commit)
             except (KeyError, ValueError, IntegrityError):
-                raise PullPushError(f"{path} differs from the leader's copy") from None
+                raise RefusedError("conflict", f"{path} differs from the leader's copy") from None
             write_snapshot(self._store, state, record.commit)
 
         await self._follower.change_chain(lambda: asyncio.to_thread(store_initial_model))
