@@ -15,8 +15,14 @@ Only one view is corrected, such a step raises ConfigError, and `finish_round` c
 
 One for each in tests/pytorch/test_final_and_late_models.py.
 
+## The drift factor after workers were added
+
+The fault suite reproduced this one. With unequal shards, a running worker kept the `k` of the fleet that it had joined, 0.775 where
+0.671 was due, so the corrections no longer summed to zero over the data. Each announcement now has a checksum of the shard sizes, and
+a worker that knows another one asks `/join` for them before its next round. That costs one request per worker and change.
+`test_promises_hold_when_workers_are_added_during_faults` in tests/faults/test_faults.py fails without it.
+
 ## Still open
 
-Read, and neither reproduced nor fixed: `k` keeps its value when the membership changes under a running worker, and the
-correction amplifies clamping at low rates. A transposed tie is still sent twice. A refused worker keeps its momentum, as the
+Read, and neither reproduced nor fixed: the correction amplifies clamping at low rates. A transposed tie is still sent twice. A refused worker keeps its momentum, as the
 manual promises.

@@ -271,6 +271,7 @@ def check_refused_work(evidence):
 def check_drift_gain(evidence):
     """An included worker scales its drift gain by its nominal weight over its share of the data."""
     get_gain_factors = functools.cache(functools.partial(compute_gain_factors, evidence.config))
+    counts = {stored.membership.worker_count for stored in evidence.stored.values()}
     for event in evidence.events[Answered]:
         stored = evidence.stored.get(event.round)
         if event.correction_step is None or stored is None or event.worker >= stored.membership.worker_count:
@@ -279,7 +280,12 @@ def check_drift_gain(evidence):
         weight = stored.average.weight_ranges.get(event.worker, [0])[0]
         factor = event.correction_step / (evidence.get_drift_gain() * (weight - 1))
         expected = get_gain_factors(stored.membership.worker_count)[event.worker]
-        if not math.isclose(factor, expected, rel_tol=WEIGHT_TOLERANCE):
+        # A worker takes its factor when it begins a round, whose membership can change until the commit.
+        parent_count = evidence.stored.get(event.round - 1, stored).membership.worker_count
+        allowed = [
+            get_gain_factors(count)[event.worker] for count in counts if count >= max(parent_count, event.worker + 1)
+        ]
+        if not any(math.isclose(factor, value, rel_tol=WEIGHT_TOLERANCE) for value in allowed):
             yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 
 

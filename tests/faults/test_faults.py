@@ -112,7 +112,7 @@ def test_shard_weights_and_gain_factors_hold_under_faults(tmp_path):
 
 def test_promises_hold_when_workers_are_added_during_faults(tmp_path):
     generator = random.Random(0)
-    with FaultCluster(tmp_path, spare_worker_count=4) as cluster:
+    with FaultCluster(tmp_path, spare_worker_count=4, shard_sizes=UNEQUAL_SHARD_SIZES) as cluster:
         cluster.start_all()
         inject_overlapping_faults(cluster, generator, ["kill leader", "added workers", "restart replica"])
         inject_fault(cluster, generator, "power loss all at logged")

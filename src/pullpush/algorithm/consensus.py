@@ -71,7 +71,7 @@ class ConsensusState:
 
     def __init__(self, settings: ResolvedSettings, block_tensors: Indices, gain_factor: float = 1.0) -> None:
         self._settings = settings
-        self._drift_gain = settings.drift_gain * gain_factor
+        self.gain_factor = gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
         self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
@@ -106,7 +106,7 @@ class ConsensusState:
 
         divisors = np.maximum(rates, _MIN_RATE_FRACTION * self._peak_rates)
         self._block_gains[:] = 0
-        np.divide(self._drift_gain, divisors, out=self._block_gains, where=rates > 1e-20)
+        np.divide(self._settings.drift_gain * self.gain_factor, divisors, out=self._block_gains, where=rates > 1e-20)
 
         limits = _MAX_RESIDUAL_GROWTH * rates
         self._residual_factors[:] = 1

@@ -1,6 +1,7 @@
 """Who takes part in a run. Every record stores it, so that no single process's cluster file decides it."""
 
 import itertools
+import zlib
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -64,6 +65,10 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def worker_count(self) -> int:
         """The number of workers, revoked ones included."""
         return sum(count for _, count in self.site_runs)
+
+    def compute_shard_checksum(self) -> int:
+        """Returns a number that changes with `shard_sizes`."""
+        return zlib.crc32(msgspec.msgpack.encode(list(map(float, self.shard_sizes))))
 
     def apply_to(self, config: Config) -> Config:
         """Returns `config` with these workers, this quorum and this pacing in place of its own."""

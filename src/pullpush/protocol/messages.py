@@ -51,6 +51,8 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """Set once the round is sealed, so that workers can prefetch the aggregate."""
     revoked: frozenset[int] = frozenset()
     failure: str | None = None
+    shard_checksum: int | None = None
+    """That of the open round's membership. A worker that knows another one asks `/join` for the shard sizes."""
 
 
 class JoinReply(Struct, frozen=True):

@@ -17,6 +17,7 @@ from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
 from pullpush.config_error_file import record_contribution
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
+from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
 from pullpush.storage.model_file import save_model
@@ -129,6 +130,8 @@ class ArrayWorker:
             self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
             return None
+        if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
+            self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
         self._consensus.begin_round(committed.state.parameters, head.spread)
         is_consecutive = self._round is not None and self._round.number == head.round
         self._timer.start_round(self._connection.opened_at if is_consecutive else None)
@@ -207,6 +210,11 @@ class ArrayWorker:
     async def _create_connection(self) -> Connection:
         return Connection(self.config, self.index)
 
+    def _set_gain_factor(self, membership: Membership) -> None:
+        shard_sizes = np.array(membership.apply_to(self.config).shard_sizes)
+        self._consensus.gain_factor = compute_gain_factors(self.config.algorithm, shard_sizes)[self.index]
+        self._shard_checksum = membership.compute_shard_checksum()
+
     def _join_run(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
         reply = self._thread.run(self._connection.join_run())
         reply.manifest.check_config(self.config)
@@ -217,9 +225,8 @@ class ArrayWorker:
         self.layout = slicing.layout
         self.layout.check_specs(specs)
 
-        shard_sizes = np.array(reply.membership.apply_to(self.config).shard_sizes)
-        gain_factor = compute_gain_factors(self.config.algorithm, shard_sizes)[self.index]
-        self._consensus = ConsensusState(self.algorithm, self.layout.block_tensors, gain_factor)
+        self._consensus = ConsensusState(self.algorithm, self.layout.block_tensors)
+        self._set_gain_factor(reply.membership)
         self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus)
         self._committed.load_head(reply, tensors)
 

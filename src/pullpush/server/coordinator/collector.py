@@ -96,6 +96,7 @@ class Collector:
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             attempt=self._term.attempt_id,
             revoked=run.revoked,
+            shard_checksum=self._term.shard_checksum,
             failure=self.failure,
         )
 

@@ -25,6 +25,8 @@ class Term:
     run: RunState
     membership: Membership = field(init=False)
     """That of the open round. `run.membership` is the committed one."""
+    shard_checksum: int = field(init=False)
+    """That of `membership`."""
     attempt_id: str | None = None
     """The sealed attempt of the open round, if there is one."""
 
@@ -39,6 +41,7 @@ class Term:
     def set_membership(self, membership: Membership) -> None:
         """Sets the membership of the open round, by which the coordinator also admits workers."""
         self.membership = membership
+        self.shard_checksum = membership.compute_shard_checksum()
         self.service.membership_config.membership = membership
 
     def get_replica_sets(self, membership: Membership) -> ReplicaSets:
