@@ -24,3 +24,17 @@ def test_host_is_recognized_after_its_replica_moved_to_another(tmp_path):
         write_bundles(config)
         shutil.copytree(tmp_path / "bundles" / "z", tmp_path / "copy", dirs_exist_ok=True)
         assert select_host(Config.load(tmp_path / "copy" / "cluster.toml"), None) == "z"
+
+
+def test_host_that_gains_a_server_keeps_its_keys_out_of_the_workers_bundle(tmp_path):
+    servers = create_plan({"a": "x", "b": "y", "c": "z"})
+    added = msgspec.structs.replace(next(spec for spec in servers if spec.role == "replica"), name="added", host="w")
+    for entries in (servers, (*servers, added), (*servers, added)):
+        document = ClusterFile(run=RunSettings(rounds=1), servers=entries, workers=(WorkerGroup(host="w", site="a"),))
+        config = Config(document, tmp_path / "cluster.toml")
+        save_model(config.initial_model_path, {"weight": np.zeros(300, np.float32)})
+        write_bundles(config)
+        assert {path.name for path in tmp_path.glob("bundles/w/credentials/*.pem")} == {"ca.pem", "worker-0.pem"}
+    directory = tmp_path / "server-bundles" / "w"
+    assert (directory / "credentials" / "replica-added.pem").exists()
+    assert select_host(Config.load(directory / "cluster.toml"), None) == "w"

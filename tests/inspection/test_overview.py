@@ -5,12 +5,19 @@ import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from harness.clusters import start_array_cluster
+from pullpush.client import Client
+from pullpush.config import RunSettings
+from pullpush.inspection.metrics import RunCollector
 from pullpush.inspection.overview import Overview, estimate_remaining_seconds
 from pullpush.inspection.overview_text import format_overview
+from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
+from tests.inspection.test_local_directories import create_stopped_run
 
 NOW = datetime(2030, 1, 1, tzinfo=UTC)
 LEADER = RunStatus(
@@ -46,3 +53,18 @@ def test_reading_command_imports_no_heavy_library(command):
     result = subprocess.run([sys.executable, *arguments], capture_output=True, text=True, check=True)
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
     assert modules & {"typer", "numba", "matplotlib", "torch"} == {"typer"}
+
+
+def test_exporter_follows_its_path_to_the_next_run(archive, tmp_path):
+    link = tmp_path / "current"
+    link.symlink_to(create_stopped_run(tmp_path / "monday", archive, [3] * 3))
+    with Client(link / "cluster.toml", timeout_seconds=3) as client:
+        collector = RunCollector(client, RunFiles.locate(link))
+        with start_array_cluster(tmp_path / "tuesday", {"weight": np.zeros(4, "f")}, RunSettings(rounds=2)) as cluster:
+            with Client(cluster.config.path) as other_client:
+                other_client.get_head()
+            link.unlink()
+            link.symlink_to(tmp_path / "tuesday")
+            collector.refresh()
+            collector._client.close()
+    assert collector.registry.get_sample_value("pullpush_round") == 0

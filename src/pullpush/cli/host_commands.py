@@ -44,7 +44,9 @@ def init(
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
     directories = {bundle.host: str(bundle.directory) for bundle in bundles if not bundle.is_second}
-    worker_directories = {bundle.host: str(bundle.directory) for bundle in bundles if bundle.is_second}
+    second_bundles = [bundle for bundle in bundles if bundle.is_second]
+    worker_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if not bundle.is_for_servers}
+    server_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if bundle.is_for_servers}
     lines = [
         f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {config.quorum}",
         f"Wrote {len(directories)} bundles to {cluster_file.parent / BUNDLES_DIRECTORY_NAME}; "
@@ -55,7 +57,9 @@ def init(
     for host, directory in worker_directories.items():
         lines.append(f"{host} has both roles; run its workers from {directory}, as another user than its servers")
     document = {"cluster_file": str(config.path), "bundles": directories, "worker_bundles": worker_directories}
-    print_result(as_json, document, "\n".join(lines))
+    for host, directory in server_directories.items():
+        lines.append(f"{host} has both roles; run its servers from {directory}, as another user than its workers")
+    print_result(as_json, document | {"server_bundles": server_directories}, "\n".join(lines))
 
 
 def check(

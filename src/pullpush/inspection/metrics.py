@@ -14,8 +14,10 @@ from pullpush.errors import ConfigError, UnavailableError
 from pullpush.inspection.overview import STATES, Overview, read_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LEFT_OUT_WINDOW, RunStatistics
+from pullpush.transport.credentials import AUTHORITY
 
 _REFRESH_SECONDS = 5.0
+_TIMEOUT_SECONDS = 3.0
 
 
 class RunCollector(Collector):
@@ -27,18 +29,30 @@ class RunCollector(Collector):
     def __init__(self, client: Client, files: RunFiles) -> None:
         self._client = client
         self._files = files
+        self._authority = self._read_authority()
         self.refresh()
         self.registry = CollectorRegistry()
         self.registry.register(self)
 
     def refresh(self) -> None:
-        """Reads the run once."""
+        """Reads the run once. If the path has come to name another run, it reads that one."""
+        if (authority := self._read_authority()) != self._authority:
+            with contextlib.suppress(ConfigError):  # `init` may still be writing the credentials.
+                client = Client(self._files.source, timeout_seconds=_TIMEOUT_SECONDS)
+                self._client.close()
+                self._client, self._authority = client, authority
         overview, recent = read_overview(self._client, self._files)
         families = list(_describe_overview(overview))
         if recent and recent.rounds:
             with contextlib.suppress(UnavailableError):
                 families += _describe_statistics(recent, self._client)
         self._families = [family for family in families if family.samples]
+
+    def _read_authority(self) -> bytes | None:
+        if config := self._client.config:
+            with contextlib.suppress(OSError):
+                return (config.credentials_directory / f"{AUTHORITY}.pem").read_bytes()
+        return None
 
     def collect(self) -> list[Metric]:
         """Returns the metrics of the last `refresh`."""

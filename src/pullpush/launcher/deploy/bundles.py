@@ -28,6 +28,8 @@ HOST_FILE_NAME = "host.name"
 BUNDLES_DIRECTORY_NAME = "bundles"
 WORKER_BUNDLES_DIRECTORY_NAME = "worker-bundles"
 """For the workers of hosts that also run servers."""
+SERVER_BUNDLES_DIRECTORY_NAME = "server-bundles"
+"""For the servers of a host that had only workers at first, since its workers read the copy of its first bundle."""
 
 
 @dataclass(frozen=True)
@@ -41,8 +43,8 @@ class Bundle:
 
     @property
     def is_second(self) -> bool:
-        """Whether this is the workers' bundle of a host that also has a servers' bundle."""
-        return self.directory.parent.name == WORKER_BUNDLES_DIRECTORY_NAME
+        """Whether this is the further bundle of a host with both roles."""
+        return self.directory.parent.name != BUNDLES_DIRECTORY_NAME
 
 
 def list_server_credentials(config: Config, server: ServerSpec) -> set[str]:
@@ -74,15 +76,23 @@ def list_bundles(config: Config) -> list[Bundle]:
     server_names: dict[str, set[str]] = defaultdict(set)
     for server in config.servers.values():
         server_names[server.host] |= list_server_credentials(config, server)
-    bundles = [
-        Bundle(host, config.resolve_path(BUNDLES_DIRECTORY_NAME, host), names, is_for_servers=True)
-        for host, names in server_names.items()
-    ]
+    first_server_hosts = {host for host in server_names if not _is_worker_bundle(config, host)}
+    bundles = []
+    for host, names in server_names.items():
+        parent_name = BUNDLES_DIRECTORY_NAME if host in first_server_hosts else SERVER_BUNDLES_DIRECTORY_NAME
+        bundles.append(Bundle(host, config.resolve_path(parent_name, host), names, is_for_servers=True))
     for host, indices in get_admitted_indices(config).items():
-        parent_name = WORKER_BUNDLES_DIRECTORY_NAME if host in server_names else BUNDLES_DIRECTORY_NAME
+        parent_name = WORKER_BUNDLES_DIRECTORY_NAME if host in first_server_hosts else BUNDLES_DIRECTORY_NAME
         directory = config.resolve_path(parent_name, host)
         bundles.append(Bundle(host, directory, list_worker_credentials(indices), is_for_servers=False))
     return bundles
+
+
+def _is_worker_bundle(config: Config, host: str) -> bool:
+    """Returns whether an earlier `init` gave the host's first bundle to its workers alone."""
+    directory = config.resolve_path(BUNDLES_DIRECTORY_NAME, host, RunSettings(rounds=1).credentials_directory)
+    names = {path.name for path in directory.glob("*.pem")} - {f"{AUTHORITY}.pem"}
+    return bool(names) and all(name.startswith("worker-") for name in names)
 
 
 def load_certificate(path: Path) -> x509.Certificate:
@@ -128,7 +138,8 @@ def write_bundles(config: Config) -> list[Bundle]:
 
 def list_obsolete_bundles(config: Config) -> list[Path]:
     """Returns the bundle directories that the cluster file no longer has."""
-    parents = map(config.resolve_path, (BUNDLES_DIRECTORY_NAME, WORKER_BUNDLES_DIRECTORY_NAME))
+    names = BUNDLES_DIRECTORY_NAME, WORKER_BUNDLES_DIRECTORY_NAME, SERVER_BUNDLES_DIRECTORY_NAME
+    parents = map(config.resolve_path, names)
     directories = {path for parent in parents for path in parent.glob("*")}
     return sorted(directories - {bundle.directory for bundle in list_bundles(config)})
 
