@@ -5,7 +5,7 @@ from harness.sketch_fleet import Fleet
 from pullpush.algorithm.outer.interface import OuterCoefficients
 
 
-def train_quadratic(rule, contractions):
+def train_quadratic(rule, contractions, momentum=0.9):
     """The local steps cover `contractions` of the way to zero. Returns the model's norm and the rate factor."""
     fleet = Fleet(20, rule)
     model = 10 * fleet.draw_sketches(1)[0]
@@ -13,7 +13,7 @@ def train_quadratic(rule, contractions):
     for _ in range(150):
         updates = fleet.draw_sketches() - contractions * model
         result = fleet.compute_weights(updates)
-        rate, momentum = OuterCoefficients(1.3, 0.9).damp_rate(result.rate_factor)
+        rate = OuterCoefficients(1.3, momentum).damp_rate(result.rate_factor).rate
         aggregate = result.weights[:, 0] @ updates
         velocity = momentum * velocity + aggregate
         model += rate * (aggregate + momentum * velocity)
@@ -28,6 +28,11 @@ def test_outer_step_beyond_the_stability_limit_is_damped(rule):
 
 def test_stable_outer_step_keeps_its_rate():
     assert train_quadratic("spectral", np.r_[np.full(24, 0.5), np.full(1000, 0.002)])[1] == 1
+
+
+def test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not_degraded():
+    norm, rate_factor = train_quadratic("spectral", 1.0, momentum=0.85)
+    assert norm < 1 and rate_factor > 0.3
 
 
 @pytest.mark.parametrize(

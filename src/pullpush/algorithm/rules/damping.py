@@ -11,6 +11,10 @@ from pullpush.algorithm.linear_algebra import multiply_arrays
 from pullpush.algorithm.rules.filter_state import FilterState
 
 MIN_RATE_FACTOR = 0.2
+SETTLED_RATE_FACTOR = 1 / 3
+SETTLED_LIMITS = (-0.25, 2.0)
+"""Of the progress cosine and the excess ratio. Below both, the workers converge within a round and only undo the
+previous aggregate's noise. The factor is then at least SETTLED_RATE_FACTOR, so the run does not count as degraded."""
 REVERSAL_LIMITS = (0.003, 0.08)
 """Of the reversal, in units of the squared spread and of the aggregate's squared norm. The larger limit applies."""
 REVERSING_EXCESS_LIMIT = 0.15
@@ -55,6 +59,7 @@ def compute_rate_factor(
     reversal_ratio, excess_ratio, progress_cosine = averages
     ratio = max(reversal_ratio, excess_ratio if progress_cosine < MIN_PROGRESS_COSINE else 0)
     change = _DECREASE_RATE * (1 - ratio) if ratio > 1 else _RECOVERY_RATE
-    log_factor[:] = np.clip(log_factor + change, np.log(MIN_RATE_FACTOR), 0)
+    is_settled = progress_cosine < SETTLED_LIMITS[0] and excess_ratio < SETTLED_LIMITS[1]
+    log_factor[:] = np.clip(log_factor + change, np.log(SETTLED_RATE_FACTOR if is_settled else MIN_RATE_FACTOR), 0)
     # Rounding keeps the committed rate the same under every math library.
     return round(float(np.exp(float(log_factor[0]))), 3)
