@@ -28,6 +28,7 @@ SCENARIOS = {
     "wide-mlp": _create_scenario(20, 40, architecture="wide-mlp", optimizer="adamw", learning_rate=0.002),
     "deep-cnn": _create_scenario(20, 60, task="cnn", architecture="deep-cnn", optimizer="adamw", learning_rate=0.002),
 }
+_LATE_ATTACKS = ("absent", "flip-update")
 _TASKS = ("mixture", "long-tail", "cnn")
 
 
@@ -64,6 +65,11 @@ SUITES = {
         _create_row("cnn", "shift-constant", 0.15, imitation=1.0),
         *(_create_row("long-tail", "shift-constant", strength, is_copying=True) for strength in (0.1, 0.2)),
         _create_row("long-tail", "shift-shrink", 0.03, is_copying=True),
+    ),
+    # Seeds 3, 5 and 9 have one shard with 17% to 35% of the data in `long-tail`.
+    "dominant": _merge_rows(
+        {"long-tail": SCENARIOS["long-tail"], "long-tail, plain loss": SCENARIOS["long-tail"] | _PLAIN_LOSS},
+        *(_create_row("long-tail", attack, start_progress=0.3) for attack in _LATE_ATTACKS),
     ),
     "demo": _merge_rows(*(_create_row(task, attack) for task in _TASKS for attack in ("absent", *ATTACK_NAMES))),
     "large": {task: _create_scenario(256, 300, task=task) for task in _TASKS},

@@ -59,6 +59,18 @@ def test_classes_of_2f_workers_are_learned_as_under_the_mean():
     assert measure_accuracy(exclusive_holder_count=4) > expected - 1.5
 
 
+@pytest.mark.parametrize("seed", [3, 4])
+def test_dominant_shard_that_reverses_its_updates_mid_run_does_not_destroy_the_model(seed):
+    """The largest shard has 67% of the data on seed 3, and 32% on seed 4."""
+    options = LARGEST_SHARDS | {"seed": seed, "start_progress": 0.3}
+    assert measure_accuracy(attack="flip-update", **options) > measure_accuracy(attack="absent", **options) - 25
+
+
+def test_honest_dominant_shard_keeps_its_weight():
+    options = {"task": "long-tail", "seed": 9}
+    assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
+
+
 @mark_known_issue("ACCURACY-7: a colluding shift within the limits costs more than two points")
 def test_colluding_shift_costs_at_most_two_points():
     expected = measure_accuracy(worker_count=40)

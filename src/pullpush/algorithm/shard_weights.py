@@ -24,23 +24,24 @@ def _compute_floors(shares: Doubles) -> Doubles:
     return np.clip(2 * (shares - CAP_EXEMPTION_SHARE), 0, shares)
 
 
-def compute_shard_weights(settings: AlgorithmSettings, shard_sizes: Doubles) -> Doubles:
-    """Returns the whole fleet's nominal weights, which sum to 1.
+def compute_weight_cap(weights: Doubles, max_shard_weight: float) -> float:
+    """Returns the largest cap that is at most `max_shard_weight` times the mean of the capped `weights`."""
+    max_capped_count = len(weights) / max_shard_weight
+    # With the k largest capped, cap = max_shard_weight * (k * cap + sum of the others) / n.
+    counts = np.arange(np.ceil(max_capped_count), dtype=np.int64)
+    return float((_sum_suffixes(np.sort(weights)[::-1])[counts] / (max_capped_count - counts)).min())
 
-    If the rule caps them, the cap is the largest that is at most `max_shard_weight` times their capped mean.
-    """
+
+def compute_shard_weights(settings: AlgorithmSettings, shard_sizes: Doubles) -> Doubles:
+    """Returns the whole fleet's nominal weights, which sum to 1."""
     shares: Doubles = shard_sizes / shard_sizes.sum()
     if not create_rule(settings).caps_shard_weights or not settings.get_byzantine_count(len(shares)):
         return shares
     descending = np.sort(shares)[::-1]
-    max_capped_count = len(shares) / settings.max_shard_weight
-    remainders = _sum_suffixes(descending)
-    # With the k largest capped, cap = max_shard_weight * (k * cap + sum of the others) / n.
-    counts = np.arange(np.ceil(max_capped_count), dtype=np.int64)
-    cap = (remainders[counts] / (max_capped_count - counts)).min()
+    cap = compute_weight_cap(shares, settings.max_shard_weight)
     # With the k largest at their floors, the others are scaled to fill what those leave.
     surpluses = np.cumsum(np.r_[0, (descending - _compute_floors(descending))[:-1]])
-    scale = ((remainders + surpluses) / _sum_suffixes(np.minimum(descending, cap))).min()
+    scale = ((_sum_suffixes(descending) + surpluses) / _sum_suffixes(np.minimum(descending, cap))).min()
     weights: Doubles = np.maximum(scale * np.minimum(shares, cap), _compute_floors(shares))
     return weights
 

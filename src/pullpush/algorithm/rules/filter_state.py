@@ -11,6 +11,8 @@ DISPLACEMENT_DECAYS = (1.0, 0.998, 0.985, 0.93)
 """Per round. `filter_groups` requires the first to be 1."""
 MAX_TENSOR_SUM_COUNT = 256
 """Per worker. In a model with more tensors, neighbors share a sum, so that the state fits into one message."""
+DIRECTION_SUM_SIZE = 256
+"""Per worker, in dominant_shards.py."""
 
 _ROW_SIZE = len(DEVIATION_SUM_DECAYS) * SKETCH_SIZE + 1
 _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(DEVIATION_SUM_DECAYS)
@@ -32,7 +34,7 @@ class FilterState:
     counts those aggregates. A row per worker follows, with the decayed sums of its deviations and the trust that it
     has yet to recover.
 
-    The other sections belong to damping.py, opposition.py and tensor_filter.py.
+    The other sections belong to damping.py, opposition.py, tensor_filter.py and dominant_shards.py.
     """
 
     def __init__(self, stored: Floats, worker_count: int, tensor_count: int = 1) -> None:
@@ -45,6 +47,8 @@ class FilterState:
             (1, SKETCH_SIZE + 4),
             (worker_count, 2),
             (worker_count, tensor_count * TENSOR_SKETCH_SIZE),
+            (worker_count, DIRECTION_SUM_SIZE + 2),
+            (1, 3),
         ]
         trailer = np.append(shapes, -len(shapes))
         self.values = np.zeros(np.prod(shapes, axis=1).sum() + len(trailer), np.float32)
@@ -58,6 +62,8 @@ class FilterState:
         self.damping_row = sections[1]
         self.opposition_rows = sections[2].reshape(worker_count, -1)
         self.tensor_sums = sections[3].reshape(worker_count, tensor_count, TENSOR_SKETCH_SIZE)
+        self.exemption_rows = sections[4].reshape(worker_count, -1)
+        self.norm_row = sections[5]
 
     @property
     def aggregate_count(self) -> int:

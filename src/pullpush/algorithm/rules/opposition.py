@@ -6,7 +6,8 @@ with the sum of the others on average, and a reversed one a negative cosine. See
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import RuleInputs
 
 AGREEMENT_DECAY = 0.98
@@ -19,23 +20,29 @@ MIN_SIGNAL_RATIO = 0.6
 vanishes, honest updates stop agreeing."""
 MAX_WEIGHT_RATIO = 3.0
 """A worker above this multiple of the mean weight is exempt. The model follows its data, so the others oppose it."""
+MIN_SUSPENDED_FRACTION = 0.7
+"""It is tested again once dominant_shards.py has removed this fraction of its weight above the cap."""
 _UNFITTED_ROUND_COUNT = 2  # The model follows no shard yet, so no worker is exempt.
 _SUPPORT_FACTOR = 2.0
 _MIN_TRUST = 1e-3
 
 
-def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int, round_count: int) -> Doubles:
-    """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `rows`.
+def filter_opposition(state: FilterState, inputs: RuleInputs, group_size: int) -> Doubles:
+    """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `state`.
 
-    `rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
-    `round_count` is the number of earlier rounds.
+    `state.opposition_rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
     """
-    workers, sketches = inputs.workers, inputs.sketches
+    rows, workers, sketches = state.opposition_rows, inputs.workers, inputs.sketches
     directions = sketches / (np.linalg.norm(sketches, axis=1, keepdims=True) + 1e-100)
     weighted = (1 - rows[workers, 1:]) * directions
     agreements = (directions * (weighted.sum(axis=0) - weighted)).sum(axis=1)
     # Each round counts equally, so that the large agreement of the first rounds excuses nothing later.
     rows[workers, 0] = AGREEMENT_DECAY * rows[workers, 0] + agreements / max(np.median(np.abs(agreements)), 1e-6)
+    is_exempt = inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()
+    is_exempt &= state.exemption_rows[workers, -1] < MIN_SUSPENDED_FRACTION
+    is_exempt &= state.aggregate_count >= _UNFITTED_ROUND_COUNT
+    # The agreements of an exempt worker must not count against it later. One that has lost trust needs them to recover.
+    rows[workers[is_exempt & (rows[workers, 1] == 0)], 0] = 0
     sums = rows[workers, 0].astype(np.float64)
     ascending = np.sort(sums)
     median = np.median(sums)
@@ -43,8 +50,7 @@ def filter_opposition(rows: Floats, inputs: RuleInputs, group_size: int, round_c
         # One of the group_size + 1 lowest is honest, so a minority that is larger than a group keeps its trust.
         support = _SUPPORT_FACTOR * min(ascending[group_size], 0)
         min_losses = np.interp((sums - support) / median, TRUST_RANGE, [1, 0])
-        if round_count >= _UNFITTED_ROUND_COUNT:
-            min_losses[inputs.shard_weights > MAX_WEIGHT_RATIO * inputs.shard_weights.mean()] = 0
+        min_losses[is_exempt] = 0
         max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
         rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
     trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)

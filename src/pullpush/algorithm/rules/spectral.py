@@ -7,6 +7,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.rules.dominant_shards import compute_exemption_factors, update_exemptions
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
@@ -51,11 +52,13 @@ class SpectralRule(AggregationRule):
         tensor_trust = np.ones_like(tensor_factors)
         if group_size := min(byzantine_count, minority_count):
             trust, coverage = _compute_trust(inputs, clip_factors, filter_state, group_size)
-            ceiling = filter_opposition(filter_state.opposition_rows, inputs, group_size, filter_state.aggregate_count)
+            ceiling = filter_opposition(filter_state, inputs, group_size)
             trust = np.minimum(trust, ceiling)
             sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
             sums = filter_state.tensor_sums
             tensor_trust = filter_tensors(sums, inputs.workers, sketches, coverage, trust, group_size)
+            update_exemptions(filter_state, inputs, trust)
+            trust *= compute_exemption_factors(filter_state, inputs, self.settings.max_shard_weight)
 
         weight_fractions = trust * clip_factors
         lowest = np.argsort(weight_fractions, kind="stable")[: np.clip(inputs.max_filtered_count, 0, minority_count)]

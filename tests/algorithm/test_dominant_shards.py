@@ -1,0 +1,59 @@
+"""Worker 0 of 40 has 30% of the weight, which is about 13 times the cap."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from harness.sketch_fleet import Fleet
+from pullpush.algorithm.rules.dominant_shards import compute_exemption_factors, update_exemptions
+from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+SHARD_WEIGHTS = np.r_[0.3, np.full(39, 0.7 / 39)]
+CAPPED_FACTOR = pytest.approx(0.0753, abs=0.001)
+
+
+def compute_factors(biases, scales=1.0, trusts=1.0):
+    """Takes worker 0's bias and trust and all updates' scale, by round. Returns worker 0's factor by round."""
+    fleet = Fleet(40)
+    direction = fleet.draw_sketches(1)[0]
+    state = FilterState(EMPTY_RULE_STATE, 40)
+    factors = []
+    for bias, scale, trust in np.broadcast(biases, scales, trusts):
+        sketches = fleet.draw_sketches()
+        sketches[0] += bias * direction
+        inputs = SimpleNamespace(workers=np.arange(40), sketches=scale * sketches, shard_weights=SHARD_WEIGHTS)
+        update_exemptions(state, inputs, np.r_[trust, np.ones(39)])
+        factor, *other_factors = compute_exemption_factors(state, inputs, 1.25)
+        assert set(other_factors) == {1}
+        state.damping_row[:-4] = SHARD_WEIGHTS @ inputs.sketches
+        factors.append(factor)
+    return factors
+
+
+@pytest.mark.parametrize("bias", [0, 0.3])
+def test_shard_with_a_steady_bias_keeps_its_exemption(bias):
+    assert min(compute_factors(np.full(100, bias))) == 1
+
+
+def test_shard_whose_bias_grows_falls_to_the_cap_and_recovers_slowly():
+    factors = compute_factors(np.repeat([0, 1, 0], [30, 10, 110]))
+    assert factors[39] == CAPPED_FACTOR
+    assert (factors[29], factors[80] < 0.5, factors[-1]) == (1, True, 1)
+
+
+def test_shard_that_the_other_filters_distrust_falls_to_the_cap():
+    assert compute_factors(0, trusts=[0.5, 0.1]) == [1, CAPPED_FACTOR]
+
+
+def test_shard_that_leads_a_divergence_falls_to_the_cap_in_the_second_round():
+    factors = compute_factors(np.repeat([0, 0.6], [30, 2]), np.r_[np.ones(30), 1.3, 2])
+    assert factors[-2:] == [1, CAPPED_FACTOR]
+
+
+def test_warm_restart_of_the_learning_rate_costs_no_exemption():
+    biases = np.repeat([0, 0.6, 0], [30, 5, 25])
+    assert min(compute_factors(biases, np.repeat([1, 20], 30))) == 1
