@@ -9,7 +9,9 @@ failed, and the coordinator of its site was deposed and elected again twice a se
 On damage it stops etcd and never resumes that disk. It rejoins as a learner, or the members found a new cluster. Damage in another
 key is not detected.
 
-**Open.** A damaged `log.sqlite` still pauses the run until the operator deletes it, as `status` says. Four processes have the file and
-its write-ahead log open, so replacing it needs a protocol among them, which was not attempted.
+**SQLite.** A damaged `log.sqlite` paused the run until the operator deleted it. Four processes have the file and its write-ahead log open, so renaming
+or deleting it would need a protocol among them. Instead, whoever finds damage creates `log.sqlite.1`, and every process checks for a successor before and
+after each statement. The new file's epochs start above the old one's, which fences its leader. This is a rollback of the log, which the replicas already handle.
+It costs two `stat` calls per statement. Of 2,805 copies with one changed byte, each then elected a leader and took a commit.
 
-**Tests.** `test_member_with_a_damaged_head_id_replaces_its_database`, and `test_damaged_sqlite_file_is_replaced`, which is expected to fail.
+**Tests.** `test_member_with_a_damaged_head_id_replaces_its_database`, and the tests of damaged SQLite files in tests/server/test_commit_log.py.

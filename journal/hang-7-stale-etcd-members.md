@@ -9,8 +9,8 @@ cluster file kept its vote, so the three remaining sites no longer survived the 
 run's ready replicas list the same members, in files no older than the committed revision. An unlisted voter stays until every
 listed member votes. A member that has waited 30 s for one learner removes it even if it is listed, since its host may be down.
 
-**Not done.** `check` does not compare the two lists. They differ only while a listed member does not vote, which it reports, or while
-the replicas' files disagree.
+**`check`** reports an error if etcd's voters, the etcd members of the replicas' files at the committed revision, or the committed replicas differ from
+the operator's file, since its other findings describe that file. The test is `test_check_reports_etcd_voters_and_replicas_that_the_cluster_file_lacks`.
 
 **Tests.** `test_voter_that_left_the_cluster_file_is_removed_and_does_not_rejoin` and
 `test_learner_that_never_started_does_not_block_a_rejoining_member`. The timeout for a listed learner has no test.

@@ -22,20 +22,30 @@ yields to the registered one if that regains its quorum.
 ## Why a majority is not enough
 
 Suppose replicas A and B store the new id, while C is cut off with the old members. B loses its disk, A goes down, and C returns.
-B now sees a ready peer that confirms the old cluster. So registration needs every replica, or else every listed member as a
-voter of the new cluster, which leaves nobody to serve the old one. The first version lacked the second condition, and
-paused a run whose etcd had been replaced completely while one replica was paused.
+B now sees a ready peer that confirms the old cluster. So registration needs every replica, or else a majority of the listed members
+as voters of the new cluster. A witness needs such a majority too ([LOSS-21](loss-21-stale-witness.md)), so the old cluster cannot be one.
 
-`resume` waives both. If its operator is wrong, and the absent replica and a quorum of the old members are all alive, the
-schedule above remains. B cannot tell it from a restart in which A is down and nothing else happened. Only dropping the log as
-a witness would close that, and every crash of a replica during a site's outage would then need the operator.
+At first `resume` waived this condition. `resume` and `reset-etcd` beside hosts that were only cut off, and one lost disk, then still
+replaced rounds. The waiver is gone. `resume` alone never needed it, since it founds a cluster only with a majority of the members.
+
+## What stays open
+
+The two majorities need not share a machine if the operator has moved a member to a new address while the old host still runs. B must
+then also return with the old cluster file. These two executions give B, C and the old members the same disks, files and messages:
+
+1. C and two etcd hosts are cut off for an hour. A goes down for good, and B restarts from its own disk. Nothing else has happened.
+2. During that hour the operator replaces one of the two etcd hosts and resets etcd, and A and B commit rounds. A goes down, and B restarts from an earlier image.
+
+In the first, B must count again if a restart during one host's outage is to need no operator. Only dropping the log as a witness would close the
+second, and every crash of a replica during a site's outage would then pause the run. The manual says to stop a host before replacing it.
+The same holds if the old cluster had a single voter after an earlier reset, and B's emptied member joins it.
 
 The file `log-id` is written if the disk allows it. Safety needs only the value in memory, because a restarted replica learns
 it from the peers that prove it current.
 
 ## Cost
 
-After `reset-etcd` with both a replica and an etcd member absent, the run waits for one of them or for `resume`. `/commit` has a new
+After `reset-etcd` with a replica and most etcd members absent, the run waits until one of those hosts returns or is replaced, even after `resume`. `/commit` has a new
 body. Every member asks the replicas for their statuses every 2 s.
 
-**Test.** `tests/cli/test_etcd_identity.py`.
+**Test.** `tests/cli/test_etcd_identity.py`. The test of the second execution above is expected to fail.

@@ -15,3 +15,4 @@ bytes, and no added replica reaches them. They receive the same messages in both
 **Cost.** A start of all hosts takes up to 3 s longer, except for a new run on one machine.
 
 **Test.** `test_hosts_with_disks_and_files_from_before_an_addition_catch_up_from_the_added_replicas` in tests/faults/test_introductions.py.
+The execution that no fix can cover is the test after it that is expected to fail.

@@ -75,3 +75,8 @@ prove currency then, because the two may be the only holders of the newest round
   resume outranked it. Left as it is: two resumes that know nothing of each other are ordered by the operator's clock.
 - **Only the leader's poll needs to see a resumption.** For the second until that poll, it still confirmed joins, and gave new workers a round that had
   been given up. A replica with a newer decision now confirms nothing.
+
+## Suspicions that no longer apply
+
+- **Repair writes records without the chain's lock.** It checks and writes without yielding to the event loop, and the store refuses to replace an intact record.
+- **A deleted `rounds/` is not created again.** The replica now exits within a second, and its restart treats the disk as empty.

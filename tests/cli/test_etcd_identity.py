@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import re
+import secrets
 import signal
 
 import msgspec
@@ -13,6 +15,8 @@ from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.protocol import routes
 from pullpush.protocol.messages import CommitRequest
+from pullpush.server.commit_log.etcd_keys import HEAD_ID_KEY, encode_base64
+from pullpush.server.commit_log.interface import get_head_id
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 from tests.cli.commands import wait_until
@@ -25,6 +29,7 @@ from tests.cli.test_etcd_member import (
     read_head,
     remove_disk,
 )
+from tests.cli.test_stale_servers import save_variant, start_variant
 
 # ruff: noqa: F811
 
@@ -115,3 +120,99 @@ def test_new_cluster_needs_every_replica_and_fences_the_earlier_one(cluster):
     record = msgspec.structs.replace(head, commit=msgspec.structs.replace(head.commit, round=head.round + 1))
     with pytest.raises(RefusedError, match=f"the record is from .*{old_log_id.cluster_id}"):
         call_server(cluster, "replica-0", routes.COMMIT, CommitRequest(record, old_log_id))
+
+
+def is_empty_replica_ready(cluster):
+    """Empties replica-1 while replica-0 is down, and returns whether it takes replica-2 and the log for a proof."""
+    cluster.processes["replica-0"].kill()
+    remove_disk(cluster, "replica-1")
+    cluster.processes["replica-2"].send_signal(signal.SIGCONT)
+    wait_until(lambda: call_server(cluster, "replica-2", routes.REPLICA_STATUS))
+    cluster.processes["replica-1"].start()
+
+    def get_decided_status():
+        status = call_server(cluster, "replica-1", routes.REPLICA_STATUS)
+        return status and (status.is_ready or "waiting for replica-0" in (status.problem or "")) and status
+
+    return wait_until(get_decided_status).is_ready
+
+
+def kill_roles(cluster, *roles):
+    for server in cluster.config.servers.values():
+        if server.role in roles:
+            cluster.processes[server.name].kill()
+
+
+def resume_beside_paused_hosts(cluster):
+    """Pauses replica-2, etcd-1 and etcd-2, as if they were cut off, and uses both `resume` and `reset-etcd`."""
+    wait_until(lambda: call_server(cluster, "replica-2", routes.REPLICA_STATUS).head_round == 1)
+    for name in ("replica-2", *MEMBER_NAMES[1:]):
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+    request_reset(cluster.config, "etcd-0")
+    with Client(cluster.config.path) as client:
+        client.resume(1)
+
+
+def test_resume_does_not_let_a_minority_of_members_replace_the_log(cluster):
+    old_log_id = call_server(cluster, "replica-0", routes.REPLICA_STATUS).log_id
+    resume_beside_paused_hosts(cluster)
+
+    def is_replaced():
+        return call_server(cluster, "replica-0", routes.REPLICA_STATUS).log_id != old_log_id
+
+    wait_until(lambda: is_replaced() or "a majority of the members" in read_reason(cluster))
+    assert not is_replaced()
+    for name in ("replica-2", *MEMBER_NAMES[1:]):
+        cluster.processes[name].send_signal(signal.SIGCONT)
+    assert commit_round(cluster) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-1: replaced etcd hosts still serve an old image")
+def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_cluster_file(cluster):
+    old_document = cluster.config.document
+    resume_beside_paused_hosts(cluster)
+    servers = [
+        msgspec.structs.replace(server, port=cluster._ports.allocate_port(), peer_port=cluster._ports.allocate_port())
+        if server.name == "etcd-1"
+        else server
+        for server in old_document.servers
+    ]
+    run = msgspec.structs.replace(cluster.config.run, data_directory="new-data")
+    save_variant(cluster, "cluster.toml", servers=tuple(servers))
+    start_variant(cluster, save_variant(cluster, "new.toml", servers=tuple(servers), run=run), "etcd-1")
+    commit_round(cluster)
+    kill_roles(cluster, "coordinator", "aggregator")
+    for name in ("etcd-0", "variant", "replica-0", "replica-1"):
+        cluster.processes[name].kill()
+    old_document.save(cluster.config.path)
+    continue_etcd_without_wrappers(cluster)
+    assert not is_empty_replica_ready(cluster)
+
+
+def test_member_that_skipped_a_swap_is_no_witness_by_itself(cluster):
+    """etcd-0, which every replica asks first, evaluates the swap on a damaged id and keeps the previous head."""
+    wait_until(lambda: call_server(cluster, "replica-2", routes.REPLICA_STATUS).head_round == 1)
+    head_id = get_head_id(read_head(cluster)).encode()
+    kill_roles(cluster, "coordinator")
+    os.kill(cluster.processes["etcd-0"].pid, signal.SIGSTOP)  # Its monitor would find the damage within 2 s.
+    path = cluster.config.get_data_directory("etcd-0") / "member/snap/db"
+
+    def inject_damage():
+        marker = secrets.token_hex()
+        call_member(cluster, "etcd-0", "kv/put", {"key": encode_base64(marker)})
+        wait_until(lambda: marker.encode() in path.read_bytes())
+        with path.open("r+b") as file:
+            for match in re.finditer(re.escape(head_id), file.read()):
+                file.seek(match.start())
+                file.write(b"x")
+        [entry] = call_member(cluster, "etcd-0", "kv/range", {"key": HEAD_ID_KEY})["kvs"]
+        return entry["value"] != encode_base64(head_id)
+
+    wait_until(inject_damage)
+    cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
+    servers = tuple(server for server in cluster.config.document.servers if server.name != "etcd-0")
+    start_variant(cluster, save_variant(cluster, "healthy.toml", servers=servers), "coordinator-0")
+    assert commit_round(cluster) == 2
+    cluster.processes["variant"].kill()
+    kill_roles(cluster, "aggregator")
+    assert not is_empty_replica_ready(cluster)

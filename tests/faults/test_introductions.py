@@ -1,5 +1,6 @@
 """A running replica is heard even by replicas whose disks or cluster files do not know it."""
 
+import pytest
 from msgspec.structs import replace
 
 from harness.faults.checker import find_violations
@@ -41,3 +42,27 @@ def test_restart_during_a_removal_goes_on_while_the_removed_replica_runs(tmp_pat
         cluster.kill("replica-2")
         cluster.wait_for_rounds(3)
         assert find_violations(cluster.collect_evidence()) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-5: no restored host knows of the added replicas")
+def test_hosts_with_disks_and_files_from_before_an_addition_wait_while_the_added_replicas_are_down(tmp_path):
+    """No fix is possible: they have the same disks, files and messages as after a restart with no addition."""
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster:
+        cluster.start_all()
+        restored = cluster.get_names("replica")
+        cluster.back_up_disks(*restored)
+        original = cluster.config.document
+        added = [cluster.create_replica(site) for site in ("d", "a")]
+        cluster.save_cluster_file(replace(original, servers=(*original.servers, *added)))
+        cluster.start("replica-3", "replica-4")
+        wait_for_membership(cluster)
+        cluster.kill(*cluster.processes)
+        lose_disks(cluster, "old", *restored)
+        for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+            path.unlink()
+        cluster.give_cluster_file(original, *restored)
+        cluster.start(*restored)
+        status = cluster.wait_for_replica_status(
+            "replica-0", lambda status: status.is_ready or "replica-3" in (status.problem or ""), "has decided"
+        )
+        assert not status.is_ready

@@ -9,6 +9,7 @@ import pytest
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
 from harness.faults.history import StatusRead
+from harness.faults.lost_state import lose_disks
 from pullpush import Client, ConfigError, UnavailableError
 from pullpush.client import operations
 from pullpush.protocol import routes
@@ -409,3 +410,34 @@ def test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the
         cluster.kill("replica-2")
         cluster.wait_for_rounds(3)
         assert client.get_records(head.round, head.round) == [head]
+
+
+def test_old_disks_do_not_go_on_from_before_the_round_that_resume_kept(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
+        restored = ("replica-0", "replica-1")
+        cluster.start_all()
+        cluster.back_up_disks(*restored)
+        cluster.wait_for_rounds(5)
+        cluster.wait_for_replicas()
+        kept_round = lose_newest_holders(cluster, client)
+        cluster.kill(*cluster.get_names("coordinator", "worker", "reader"))
+        kept = Store(cluster.config.get_data_directory("replica-1")).read_record(kept_round)
+        client.resume(kept_round)
+        cluster.start("replica-2")
+        wait_for_divergence(cluster, client, "replica-2")
+        cluster.kill(*restored)
+        lose_disks(cluster, "old", *restored)
+        for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+            path.unlink()
+        cluster.start(*restored)
+        status = cluster.wait_for_replica_status(
+            "replica-0", lambda status: status.is_ready or "stop replica-2" in (status.problem or ""), "has decided"
+        )
+        assert not status.is_ready
+        cluster.kill("replica-2")
+        for path in cluster.config.get_data_directory("replica-2").glob("rounds/*"):
+            if path.name[:8] > f"{kept_round:08}":
+                path.unlink()
+        cluster.start(*cluster.get_names("replica", "coordinator"))
+        run_until_round(cluster, kept_round + 2)
+        assert client.get_records(kept_round, kept_round) == [kept]

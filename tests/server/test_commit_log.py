@@ -12,6 +12,7 @@ import zlib
 import msgspec
 import pytest
 
+from harness.clusters import start_array_cluster
 from pullpush.config import MAX_WORKER_COUNT, RunSettings
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
@@ -23,6 +24,7 @@ from pullpush.server.commit_log.etcd_keys import HEAD_KEY, encode_base64
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
 from tests.cli.commands import wait_until
+from tests.cli.test_etcd_member import TENSORS, check_run_continues, commit_round, read_head
 
 NAMES = ("first", "second", "third")
 
@@ -99,18 +101,24 @@ def test_etcd_log_swaps_only_for_the_newest_epoch_and_head(etcd_cluster):
     asyncio.run(check_log())
 
 
-def test_damaged_sqlite_head_is_reported_with_its_remedy(tmp_path):
+def test_damaged_sqlite_head_moves_every_process_to_a_new_file_and_fences_the_leader(tmp_path):
     """SQLite has no checksums."""
-    log = sqlite_log.SqliteLog(tmp_path / "log.sqlite")
+    first, second = (sqlite_log.SqliteLog(tmp_path / "log.sqlite") for _ in range(2))
+    record = create_record(None, "1-ab")
 
     async def read_damaged_head():
-        await log.swap_head(0, None, create_record(None, "1-ab"))
-        [(head,)] = log._connection.execute("SELECT head FROM log")
-        log._connection.execute("UPDATE log SET head = ?", [flip_bit(head, -3)])
-        await log.read_head()
+        old_epoch = await first.acquire_leadership("first", set())
+        await first.swap_head(old_epoch, None, record)
+        [(head,)] = first._connection.execute("SELECT head FROM log")
+        first._connection.execute("UPDATE log SET head = ?", [flip_bit(head, -3)])
+        assert await second.read_head() is None
+        epoch = await second.acquire_leadership("second", set())
+        assert not await first.renew_leadership(old_epoch)
+        assert not await first.swap_head(old_epoch, None, record)
+        assert await second.swap_head(epoch, None, record)
+        assert await first.read_head() == record
 
-    with pytest.raises(UnavailableError, match=r"log\.sqlite is damaged.*delete"):
-        asyncio.run(read_damaged_head())
+    asyncio.run(read_damaged_head())
 
 
 def test_head_that_is_damaged_on_one_etcd_member_is_read_from_another(etcd_cluster):
@@ -186,8 +194,46 @@ def test_sqlite_log_uses_no_syntax_newer_than_the_oldest_supported_library(tmp_p
     assert statements and not re.search("RETURNING|json_", " ".join(statements))
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-26: the operator has to delete a damaged log.sqlite")
 def test_damaged_sqlite_file_is_replaced(tmp_path):
     path = tmp_path / "log.sqlite"
     path.write_bytes(b"damaged" * 1000)
     assert asyncio.run(sqlite_log.SqliteLog(path).read_head()) is None
+
+
+def test_run_with_a_damaged_sqlite_file_resumes(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9)) as cluster:
+        commit_round(cluster)
+        head = read_head(cluster)
+        cluster.stop()
+        for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+            path.write_bytes(b"damaged" * 1000)
+        cluster.start()
+        check_run_continues(cluster, head)
+
+
+def test_no_flipped_bit_in_the_sqlite_file_revokes_another_worker(tmp_path):
+    async def read_damaged_copies():
+        log = sqlite_log.SqliteLog(tmp_path / "log.sqlite")
+        await log.add_revoked(await log.acquire_leadership("first", set()), {77})
+        log._connection.close()
+        content = (tmp_path / "log.sqlite").read_bytes()
+        revoked = set()
+        for match in re.finditer(bytes([77]), content):
+            path = tmp_path / f"{match.start()}.sqlite"
+            path.write_bytes(flip_bit(content, match.start()))
+            revoked |= await sqlite_log.SqliteLog(path).read_revoked()
+        return revoked
+
+    assert asyncio.run(read_damaged_copies()) <= {77}
+
+
+def test_damaged_revocation_in_etcd_revokes_no_other_worker(etcd_cluster):
+    damaged = {"key": encode_base64("/pullpush/revoked/3"), "value": encode_base64("2")}
+    EtcdGateway(etcd_cluster.config).call(etcd_cluster.config.servers["etcd-0"], "kv/put", damaged)
+
+    async def read_revoked():
+        async with open_etcd_log(etcd_cluster.config) as log:
+            await log.read_revoked()
+
+    with pytest.raises(UnavailableError, match="is damaged"):
+        asyncio.run(read_revoked())

@@ -13,6 +13,7 @@ from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.log_id import NO_LOG_ID
 from pullpush.protocol.messages import CommitRequest
+from pullpush.protocol.records import Resumption
 from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.recovery import recover_run
@@ -126,3 +127,19 @@ def test_cancelled_recovery_ends_although_a_read_fails_at_the_same_time(config):
         return task.cancelled()
 
     assert asyncio.run(cancel_recovery())
+
+
+@pytest.mark.parametrize("is_hold_first", [True, False])
+def test_hold_that_is_delayed_past_its_release_is_not_stored(config, is_hold_first):
+    async def deliver_during_catch_up(replica):
+        resumption = Resumption(7, PARENT.round, 0, frozenset())
+        handlers = [replica._handle_hold_head, replica._handle_release_head][:: 1 if is_hold_first else -1]
+        async with replica._chain.lock:
+            tasks = []
+            for handler in handlers:
+                tasks.append(asyncio.create_task(handler(None, resumption)))
+                await asyncio.sleep(0.2)
+        await asyncio.gather(*tasks, return_exceptions=True)
+        assert replica._follower.get_status().held_generations == ()
+
+    run_with_replica(config, deliver_during_catch_up)

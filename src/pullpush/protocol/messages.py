@@ -217,6 +217,10 @@ class ReplicaStatus(Struct, frozen=True):
     """The coordinators, replicas and etcd members of its cluster file."""
     unlisted_replicas: tuple[ServerSpec, ...] = ()
     """The run's replicas that its cluster file lacks, and that a peer has introduced."""
+    moved_replicas: tuple[Introduction, ...] = ()
+    """The replicas that have introduced themselves at another address than its cluster file has."""
+    has_heard_peers: bool = True
+    """False until every replica that runs, and can reach it, has had time to introduce itself."""
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
     failure: RunFailure | None = None

@@ -20,6 +20,7 @@ from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.launcher.deploy.bundles import get_admitted_indices, load_certificate
+from pullpush.launcher.deploy.member_check import find_member_problems
 from pullpush.launcher.initial_model import check_initial_model
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS, create_channels
@@ -53,12 +54,17 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
     with Client(config.path, timeout_seconds=0) as client:
         layout = load_initial_model(config.initial_model_path)[1]
         deadline = time.monotonic() + wait_seconds
-        while not (health := asyncio.run(probe_servers(config))).is_ready and time.monotonic() < deadline:
+        while True:
+            health = asyncio.run(probe_servers(config))
+            member_problems = list(find_member_problems(config, health))
+            if (health.is_ready and not member_problems) or time.monotonic() >= deadline:
+                break
             time.sleep(1)
         heads = [status.head for status in health.replicas.values() if status.head]
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
         findings = [*check_placement(config, head.revoked if head else ()), *check_certificates(config, now)]
+        findings += [Finding("error", "placement", problem) for problem in member_problems]
         if head:
             try:
                 with contextlib.suppress(UnavailableError):

@@ -13,15 +13,13 @@ def find_unlisted_member(config: Config, view: ReplicaView, entries: Sequence[di
 
     A voter stays until every listed member votes, so that a move never lowers the number of failures tolerated.
     """
-    listed_urls = _list_peer_urls(config.servers.values())
+    listed_urls = list_peer_urls(config.servers.values())
     versions = [status.file_version for status in view.statuses.values()]
     if (head := view.newest_head) and head.membership and head.membership.file_version:
         versions.append(head.membership.file_version)
     revision = max((version.revision for version in versions), default=0)
     if not view.has_majority(
-        lambda status: (
-            status.file_version.revision == revision and _list_peer_urls(status.listed_servers) == listed_urls
-        )
+        lambda status: status.file_version.revision == revision and list_peer_urls(status.listed_servers) == listed_urls
     ):
         return None
     has_every_voter = listed_urls <= {entry["peerURLs"][0] for entry in entries if not entry.get("isLearner")}
@@ -29,5 +27,6 @@ def find_unlisted_member(config: Config, view: ReplicaView, entries: Sequence[di
     return next((entry for entry in unlisted_entries if entry.get("isLearner") or has_every_voter), None)
 
 
-def _list_peer_urls(servers: Iterable[ServerSpec]) -> set[str]:
+def list_peer_urls(servers: Iterable[ServerSpec]) -> set[str]:
+    """Returns the URLs by which etcd identifies the members among `servers`."""
     return {get_peer_url(server) for server in servers if server.role == "etcd"}

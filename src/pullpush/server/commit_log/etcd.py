@@ -1,6 +1,7 @@
 """The commit log on etcd 3.4 or later, through its JSON gateway."""
 
 import asyncio
+import contextlib
 import itertools
 from base64 import b64decode
 from collections.abc import Callable, Set
@@ -9,8 +10,9 @@ from typing import Any
 from pullpush.concurrency import start_task
 from pullpush.config import ServerSpec
 from pullpush.errors import IntegrityError, UnavailableError
-from pullpush.protocol.log_id import LogId
+from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import find_newest_record
 from pullpush.server.commit_log.etcd_keys import (
     HEAD_ID_KEY,
     HEAD_KEY,
@@ -44,6 +46,17 @@ def _compare_revision(key: str, revision: int) -> dict[str, Any]:
     return {"key": key, "target": "MOD", "mod_revision": revision}
 
 
+def _decode_head_reply(reply: dict[str, Any]) -> Record | None:
+    return decode_head(b64decode(reply["kvs"][0]["value"])) if "kvs" in reply else None
+
+
+def _check_revocations(reply: dict[str, Any]) -> None:
+    """Raises IntegrityError unless each value repeats its key, since revoking the wrong worker cannot be undone."""
+    for entry in reply.get("kvs", []):
+        if b64decode(entry["key"]) != REVOKED_PREFIX.encode() + b64decode(entry.get("value", "")):
+            raise IntegrityError(f"the revocation {b64decode(entry['key'])!r} is damaged")
+
+
 class EtcdLog(CommitLog):
     """The epoch is the revision of the leader key, which is attached to the leader's lease."""
 
@@ -58,7 +71,7 @@ class EtcdLog(CommitLog):
         self._lease_id = ""
 
     async def _post_to_member(
-        self, member: ServerSpec, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None
+        self, member: ServerSpec, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None
     ) -> dict[str, Any]:
         reply = await self._client.call(member, path, body)
         cluster_id = reply.get("result", reply)["header"]["cluster_id"]
@@ -66,7 +79,6 @@ class EtcdLog(CommitLog):
             raise UnavailableError(f"{member.name} is in etcd cluster {cluster_id}, expected {self.cluster_id}")
         if check_reply:
             check_reply(reply)
-        self._preferred_name = member.name
         return reply | {"member": member.name}
 
     async def _post(self, path: str, body: dict[str, Any], check_reply: _ReplyCheck | None = None) -> dict[str, Any]:
@@ -90,17 +102,21 @@ class EtcdLog(CommitLog):
                 done, pending = await asyncio.wait(pending, timeout=_HEDGE_SECONDS, return_when="FIRST_COMPLETED")
                 for task in done:
                     if task.exception() is None:
-                        return task.result()
+                        return self._prefer_sender(task.result())
                     cause = str(task.exception())
             if pending:
                 done, pending = await asyncio.wait(pending, timeout=LEASE_SECONDS, return_when="FIRST_COMPLETED")
                 for task in done:
                     if task.exception() is None:
-                        return task.result()
+                        return self._prefer_sender(task.result())
         finally:
             for task in pending:
                 task.cancel()
         raise UnavailableError(f"etcd has no reachable majority ({cause})")
+
+    def _prefer_sender(self, reply: dict[str, Any]) -> dict[str, Any]:
+        self._preferred_name = reply["member"]
+        return reply
 
     async def _read_leader(self) -> dict[str, str]:
         entry: dict[str, str] = (await self._post("kv/range", {"key": LEADER_KEY})).get("kvs", [{}])[0]
@@ -120,13 +136,36 @@ class EtcdLog(CommitLog):
         self.cluster_id = reply["header"]["cluster_id"]
         self.registered_id = decode_log_id(reply)
 
-    async def read_id(self) -> LogId:
-        return decode_log_id(await self._post("kv/range", {"key": LOG_ID_KEY}, decode_log_id))
+    async def read_witness_head(self, log_id: LogId) -> Record | None:
+        """One member is not enough: with a damaged key it skips swaps, and a cluster of one may have been replaced."""
 
-    async def has_every_member(self) -> bool:
+        async def read_member(member: ServerSpec) -> Record | None:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                # The id comes first, since it certifies only later reads of the head.
+                if decode_log_id(await self._post_to_member(member, "kv/range", {"key": LOG_ID_KEY})) == log_id:
+                    return _decode_head_reply(await self._post_to_member(member, "kv/range", {"key": HEAD_KEY}))
+            return None
+
+        config = self._transport.config
+        tasks = [start_task(read_member(member)) for member in config.get_servers("etcd") if log_id != NO_LOG_ID]
+        heads = []
+        try:
+            for finished in asyncio.as_completed(tasks):
+                if head := await finished:
+                    heads.append(head)
+                if len(heads) == config.get_required_count("etcd"):
+                    return find_newest_record(heads)
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def has_member_majority(self) -> bool:
         entries = (await self._post("cluster/member/list", {}))["members"]
         voter_names = {entry.get("name") for entry in entries if not entry.get("isLearner")}
-        return all(member.name in voter_names for member in self._transport.config.get_servers("etcd"))
+        config = self._transport.config
+        voter_count = sum(member.name in voter_names for member in config.get_servers("etcd"))
+        return voter_count >= config.get_required_count("etcd")
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:
         put = {"request_put": {"key": LOG_ID_KEY, "value": encode_log_id(log_id)}}
@@ -164,7 +203,7 @@ class EtcdLog(CommitLog):
     async def read_head(self) -> Record | None:
         reply = await self._post("kv/range", {"key": HEAD_KEY})
         try:
-            return decode_head(b64decode(reply["kvs"][0]["value"])) if "kvs" in reply else None
+            return _decode_head_reply(reply)
         except IntegrityError as error:
             self._damaged_name = reply["member"]
             raise UnavailableError(f"{self._damaged_name} holds a damaged head ({error}); restart it") from None
@@ -190,7 +229,7 @@ class EtcdLog(CommitLog):
 
     async def read_revoked(self) -> set[int]:
         bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
-        entries = (await self._post("kv/range", bounds)).get("kvs", [])
+        entries = (await self._post("kv/range", bounds, _check_revocations)).get("kvs", [])
         return {int(worker) for entry in entries for worker in b64decode(entry["value"]).split(b",")}
 
     async def add_revoked(self, epoch: int, workers: Set[int]) -> None:

@@ -55,12 +55,12 @@ class CommitLog(ABC):
     registered_id = NO_LOG_ID
     """The log's own id, as of `acquire_leadership` or `register_id`."""
 
-    async def read_id(self) -> LogId:
-        """Returns the id that `register_id` stored, or NO_LOG_ID."""
-        return NO_LOG_ID
+    async def read_witness_head(self, log_id: LogId) -> Record | None:
+        """Returns the newest head on a majority of the listed etcd members, or None unless they have `log_id`."""
+        return None
 
-    async def has_every_member(self) -> bool:
-        """Returns whether every etcd member of the cluster file votes in this log, so that none serves another."""
+    async def has_member_majority(self) -> bool:
+        """Returns whether most etcd members of the cluster file vote in this log, so that no other is a witness."""
         return True
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:

@@ -1,15 +1,19 @@
 """The commit log of a run on one machine: a SQLite file that its coordinators and replicas share."""
 
 import asyncio
+import contextlib
+import logging
 import sqlite3
 import threading
 import time
-from collections.abc import Set
+from collections.abc import Callable, Set
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
 
 from pullpush.errors import IntegrityError, UnavailableError
-from pullpush.files import create_directory
+from pullpush.files import check_pinned_paths, create_directory
 from pullpush.protocol.records import Record
 from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog, decode_head, encode_head, get_head_id
 
@@ -18,46 +22,112 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS log (id INTEGER PRIMARY KEY, leader, epoch, renewed_at, head_id, head);
 CREATE TABLE IF NOT EXISTS revoked (worker INTEGER PRIMARY KEY);
-INSERT OR IGNORE INTO log VALUES (0, NULL, 0, 0, '', NULL);
+CREATE TABLE IF NOT EXISTS revocations AS SELECT worker, ~worker AS complement FROM revoked;
+INSERT OR IGNORE INTO log VALUES (0, NULL, {first_epoch}, 0, '', NULL);
 """
+"""Release 0.1.0 wrote to `revoked`, in which damage is undetectable."""
+_EPOCHS_PER_FILE = 10**9
+"""Each file has its own range of epochs, so that it fences the leader of a damaged one."""
+_DAMAGE_CODES = (sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+"""A damaged header or schema gives the first two."""
+
+_Result = TypeVar("_Result")
+_logger = logging.getLogger(__name__)
+
+
+class _Row(NamedTuple):
+    leader: str | None
+    epoch: int
+    renewed_at: float
+    head_id: str
+    head: bytes | None
+
+
+def _read_row(connection: sqlite3.Connection) -> tuple[_Row, Record | None]:
+    """Returns the log's only row and its head. Raises IntegrityError if they are damaged."""
+    rows = connection.execute("SELECT leader, epoch, renewed_at, head_id, head FROM log").fetchall()
+    try:
+        [row] = msgspec.convert(rows, tuple[_Row])
+    except msgspec.ValidationError as error:
+        raise IntegrityError(str(error)) from None
+    head = decode_head(row.head) if row.head else None
+    if row.head_id != get_head_id(head):
+        raise IntegrityError(f"the head's id is not {get_head_id(head)!r}")
+    return row, head
+
+
+def _read_revoked(connection: sqlite3.Connection) -> set[int]:
+    """Raises IntegrityError if an index is damaged, since revoking the wrong worker cannot be undone."""
+    rows = connection.execute("SELECT worker, complement FROM revocations").fetchall()
+    if not all(isinstance(worker, int) and complement == ~worker for worker, complement in rows):
+        raise IntegrityError("a revoked worker's index differs from its complement")
+    return {worker for worker, _ in rows}
 
 
 class SqliteLog(CommitLog):
-    """Each change is one statement, and so one transaction. The lease uses the machine's monotonic clock."""
+    """Each change is one statement, and so one transaction. The lease uses the machine's monotonic clock.
+
+    A damaged file stays as it is. Whoever finds the damage creates its successor, `<path>.1`, `<path>.2` and so on, to
+    which every process then moves. The next leader restores the head from the replicas.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._file_index = 0
         self._lock = threading.Lock()
         self._connection: sqlite3.Connection | None = None
+
+    def _get_file_path(self, index: int) -> Path:
+        return self._path.with_name(f"{self._path.name}.{index}") if index else self._path
+
+    def _open_newest_file(self) -> sqlite3.Connection:
+        while self._get_file_path(self._file_index + 1).exists():
+            self._file_index += 1
+            self._connection = None
+        if self._connection is None:
+            create_directory(self._path.parent)
+            path = self._get_file_path(self._file_index)
+            connection = sqlite3.connect(path, timeout=2, isolation_level=None, check_same_thread=False)
+            connection.text_factory = lambda text: text.decode(errors="replace")
+            connection.executescript(_SCHEMA.format(first_epoch=self._file_index * _EPOCHS_PER_FILE))
+            self._connection = connection
+        return self._connection
+
+    async def _run_query(self, query: Callable[[sqlite3.Connection], _Result]) -> _Result:
+        def run_with_lock() -> _Result:
+            with self._lock:
+                try:
+                    result = query(self._open_newest_file())
+                except (sqlite3.Error, IntegrityError, UnicodeError) as error:
+                    code = getattr(error, "sqlite_errorcode", None)
+                    if isinstance(error, sqlite3.Error) and (code or 0) & 0xFF not in _DAMAGE_CODES:
+                        raise
+                    _logger.warning("replacing the damaged %s: %s", self._get_file_path(self._file_index), error)
+                    check_pinned_paths()
+                    # Closing a descriptor of a file that is in use would drop this process's locks on it.
+                    with contextlib.suppress(FileExistsError):
+                        self._get_file_path(self._file_index + 1).touch(exist_ok=False)
+                    return query(self._open_newest_file())
+                if self._get_file_path(self._file_index + 1).exists():
+                    raise UnavailableError(f"the commit log {self._path} was replaced during a request")
+                return result
+
+        try:
+            return await asyncio.to_thread(run_with_lock)
+        except (sqlite3.Error, OSError, IntegrityError) as error:
+            raise UnavailableError(f"the commit log {self._path} is unavailable: {error}") from error
 
     async def _execute_statement(self, statement: str, *parameters: object) -> tuple[list[Any], bool]:
         """Returns the selected rows, and whether a row was changed."""
 
-        def execute_with_lock() -> tuple[list[Any], bool]:
-            with self._lock:
-                if self._connection is None:
-                    create_directory(self._path.parent)
-                    connection = sqlite3.connect(self._path, timeout=2, isolation_level=None, check_same_thread=False)
-                    connection.executescript(_SCHEMA)
-                    self._connection = connection
-                cursor = self._connection.execute(statement, parameters)
-                return cursor.fetchall(), cursor.rowcount > 0
+        def execute(connection: sqlite3.Connection) -> tuple[list[Any], bool]:
+            cursor = connection.execute(statement, parameters)
+            return cursor.fetchall(), cursor.rowcount > 0
 
-        try:
-            return await asyncio.to_thread(execute_with_lock)
-        except (sqlite3.OperationalError, OSError) as error:
-            raise UnavailableError(f"the commit log {self._path} is unavailable: {error}") from error
-        except sqlite3.DatabaseError as error:
-            raise self._create_damage_error(error) from error
-
-    def _create_damage_error(self, cause: Exception) -> UnavailableError:
-        return UnavailableError(
-            f"the commit log {self._path} is damaged ({cause}); stop the run and delete {self._path.name}*, "
-            "and the next leader restores the head from the replicas"
-        )
+        return await self._run_query(execute)
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:
-        [(leader, epoch, renewed_at)], _ = await self._execute_statement("SELECT leader, epoch, renewed_at FROM log")
+        (leader, epoch, renewed_at, _, _), _ = await self._run_query(_read_row)
         now = time.monotonic()
         # abs() also expires a lease from before a reboot, when the monotonic clock was ahead.
         if leader not in (None, name, *lost) and abs(now - renewed_at) <= LEASE_SECONDS:
@@ -65,7 +135,7 @@ class SqliteLog(CommitLog):
         _, is_acquired = await self._execute_statement(
             "UPDATE log SET leader = ?, epoch = epoch + 1, renewed_at = ? WHERE epoch = ?", name, now, epoch
         )
-        return int(epoch) + 1 if is_acquired else None
+        return epoch + 1 if is_acquired else None
 
     async def renew_leadership(self, epoch: int) -> bool:
         _, is_renewed = await self._execute_statement(
@@ -78,11 +148,8 @@ class SqliteLog(CommitLog):
         return bool(rows)
 
     async def read_head(self) -> Record | None:
-        [(head,)], _ = await self._execute_statement("SELECT head FROM log")
-        try:
-            return decode_head(head) if head else None
-        except IntegrityError as error:
-            raise self._create_damage_error(error) from None
+        _, head = await self._run_query(_read_row)
+        return head
 
     async def swap_head(self, epoch: int, expected: Record | None, record: Record) -> bool:
         _, is_swapped = await self._execute_statement(
@@ -96,13 +163,14 @@ class SqliteLog(CommitLog):
         return is_swapped
 
     async def read_revoked(self) -> set[int]:
-        rows, _ = await self._execute_statement("SELECT worker FROM revoked")
-        return {worker for (worker,) in rows}
+        return await self._run_query(_read_revoked)
 
     async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
         rows = ", ".join(["(?)"] * len(workers))
         _, is_stored = await self._execute_statement(
-            f"INSERT OR REPLACE INTO revoked SELECT column1 FROM (VALUES {rows}), log WHERE epoch = ?", *workers, epoch
+            f"INSERT INTO revocations SELECT column1, ~column1 FROM (VALUES {rows}), log WHERE epoch = ?",
+            *workers,
+            epoch,
         )
         if not is_stored:
             raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")

@@ -43,11 +43,11 @@ async def fence_earlier_logs(log: CommitLog, source: ReplicaSource) -> ReplicaVi
 
 
 async def _check_all_present(log: CommitLog, view: ReplicaView) -> None:
-    """An absent replica is harmless if no member is left to serve the log that it knows."""
+    """An absent replica is harmless if too few members are left to make the log that it knows a witness."""
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
-    if (absent_names := view.list_absent()) and not view.is_resumed and not await log.has_every_member():
+    if (absent_names := view.list_absent()) and not await log.has_member_majority():
         raise UnavailableError(
-            f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or every member; "
-            f"{view.describe_remedy()}"
+            f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or a majority of the "
+            "members; start or replace the missing hosts"
         )

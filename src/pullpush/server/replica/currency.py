@@ -14,6 +14,8 @@ def find_missing_proof(view: ReplicaView, witness_head: Record | None) -> str | 
     while every replica holds every exposed round.
     """
     replica_sets = view.replica_sets
+    if view.resumable_round < view.resumption.last_round:
+        return _describe_kept_rounds(view)
     if not view.list_absent():
         return None
     if replica_sets.intersects_every_majority(view.ready):
@@ -28,3 +30,12 @@ def describe_wait(view: ReplicaView) -> str:
     """Returns which replicas may hold rounds that those of `view` lack, and the operator's way to give those up."""
     absent = ", ".join(view.list_absent()) or "a replica with the commit log's newest round"
     return f"waiting for {absent}, which may hold later rounds; {view.describe_remedy()}"
+
+
+def _describe_kept_rounds(view: ReplicaView) -> str:
+    """A replica with given-up rounds answers, but serves none of the earlier rounds that `pullpush resume` kept."""
+    last_round = view.resumption.last_round
+    problem = f"waiting for a replica with round {last_round}, which `pullpush resume` kept"
+    if names := sorted(name for name, status in view.statuses.items() if status.head_round > last_round):
+        return f"{problem}; stop {names[0]}, move the files of later rounds out of its directory, and start it again"
+    return f"{problem}; {view.describe_remedy()}"

@@ -14,7 +14,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import AdoptedMembership, ReplicaStatus, RunFailure
 from pullpush.protocol.records import Record, Resumption
-from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView, find_newest_record
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.currency import describe_wait, find_missing_proof
@@ -59,6 +59,7 @@ class Follower:
         self._observed_outage_count = 0
         self._is_diverged = False
         self._is_resume_requested = False
+        self._released_generations: set[int] = set()
         self.problem: str | None = "starting"
         self.damage: str | None = None
         self.failure: RunFailure | None = None
@@ -87,6 +88,8 @@ class Follower:
             proposed_membership=membership,
             file_version=file_version,
             unlisted_replicas=self._introductions.list_unlisted_replicas(),
+            moved_replicas=self._introductions.list_moved_replicas(),
+            has_heard_peers=self.is_ready or time.monotonic() > self._loaded_at + INTRODUCTION_SECONDS,
             listed_servers=tuple(spec for spec in self._service.config.servers.values() if spec.role != "aggregator"),
         )
 
@@ -141,7 +144,7 @@ class Follower:
         self._observed_outage_count = self.log_outage_count
         self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
         log_id = self._log_id
-        peers, (logged, logged_revoked, registered_id) = await asyncio.gather(self._peers.read_view(), self._read_log())
+        peers, (logged, logged_revoked, is_witnessed) = await asyncio.gather(self._peers.read_view(), self._read_log())
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
         if self._log.is_witness and view.log_id != log_id:
             return await self.adopt_log(view.log_id)  # `logged` may be from a cluster that was replaced.
@@ -160,11 +163,11 @@ class Follower:
             self.adopt_membership(view.adopted_membership)
         if self.is_ready:
             return
-        witness_head = logged if registered_id == log_id != NO_LOG_ID else None
+        witness_head = logged if is_witnessed else None
         if not self.get_status().is_resumed:
             if missing_proof := find_missing_proof(view, witness_head):
                 raise UnavailableError(missing_proof)
-            if not view.ready and not self._has_heard_added_replicas(view):
+            if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
@@ -174,14 +177,16 @@ class Follower:
 
     def _has_heard_added_replicas(self, view: ReplicaView) -> bool:
         """Returns whether replicas that all of `view` have forgotten had time to speak, and are part of `view`."""
-        if names := sorted({spec.name for spec in self._introductions.list_unlisted_replicas()} - view.statuses.keys()):
+        self._introductions.check_moved_replicas(view)
+        names = sorted({spec.name for spec in self._introductions.list_unlisted_replicas()} - view.statuses.keys())
+        if names and not view.ready:
             raise UnavailableError(
                 f"waiting for {', '.join(names)}, which {self._service.config.path} lacks and which may hold later "
                 f"rounds; {view.describe_remedy()}"
             )
         is_new_local_run = view.newest_head is None and self._service.config.is_single_host
         self.problem = "starting"
-        return is_new_local_run or time.monotonic() > self._loaded_at + INTRODUCTION_SECONDS
+        return is_new_local_run or all(status.has_heard_peers for status in view.statuses.values())
 
     async def _check_standing(self, view: ReplicaView, logged_revoked: Set[int]) -> None:
         """Adopts the operator's decisions, and stops being ready if they or the peers' cluster files require it."""
@@ -234,14 +239,16 @@ class Follower:
             "them with `pullpush archive` if you need them, then empty the directory and restart this replica"
         )
 
-    async def _read_log(self) -> tuple[Record | None, set[int], LogId]:
-        """Returns the log's head, revoked workers and id, or empty values if it does not answer."""
+    async def _read_log(self) -> tuple[Record | None, set[int], bool]:
+        """Returns the log's head and revoked workers, or empty values, and whether the log is a witness."""
+        head, witness_head = None, None
+        revoked: set[int] = set()
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
-                registered_id = await self._log.read_id()  # First, since it certifies only later reads of the head.
                 head, revoked = await asyncio.gather(self._log.read_head(), self._log.read_revoked())
-                return head, revoked, registered_id
-        return None, set(), NO_LOG_ID
+                if not self.is_ready:
+                    witness_head = await self._log.read_witness_head(self._log_id)
+        return find_newest_record([head, witness_head]), revoked, witness_head is not None
 
     async def _reach_record(self, target: Record | None, view: ReplicaView) -> None:
         chain = self.chain
@@ -323,6 +330,8 @@ class Follower:
         """Promises durably to store no round that `resumption` gives up. Returns the generation of the log's head."""
 
         async def store_hold() -> None:
+            if resumption.generation in self._released_generations:
+                raise UnavailableError("this use of `pullpush resume` has already ended")
             if _is_held_back(resumption, self.chain.head) or not self.chain.is_loaded:
                 raise UnavailableError(f"this replica has reached round {self.chain.head_round} meanwhile")
             await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds | {resumption})
@@ -332,13 +341,14 @@ class Follower:
         return logged.generation if logged else 0
 
     async def release_head(self, resumption: Resumption) -> None:
-        """Ends the hold for a `resumption` that will never be final."""
+        """Ends the hold for a `resumption` that will never be final. The hold may still be queued, or in transit."""
 
         async def remove_hold() -> None:
-            await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds - {resumption})
+            if resumption in self.decisions.holds:
+                await asyncio.to_thread(self.decisions.set_holds, self.decisions.holds - {resumption})
 
-        if resumption in self.decisions.holds:
-            await self.change_chain(remove_hold)
+        self._released_generations.add(resumption.generation)
+        await self.change_chain(remove_hold)
 
     async def resume_run(self, resumption: Resumption) -> None:
         """Takes the operator's word, in place of a proof, that `resumption.last_round` is the run's head."""

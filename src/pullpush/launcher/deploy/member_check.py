@@ -1,0 +1,48 @@
+"""Compares the servers of the operator's cluster file with those that the run counts."""
+
+import contextlib
+from collections.abc import Iterator
+
+from pullpush.config import Config
+from pullpush.errors import UnavailableError
+from pullpush.inspection.server_health import ServerHealth
+from pullpush.launcher.etcd.eviction import list_peer_urls
+from pullpush.launcher.etcd.gateway import EtcdGateway
+from pullpush.protocol.membership import FileVersion
+from pullpush.protocol.replica_view import ReplicaView
+
+
+def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
+    """Yields each difference between `config`, the committed membership and the members that etcd reports."""
+    head = ReplicaView(config, health.replicas).newest_head
+    membership = head.membership if head else None
+    if head and head.commit.is_final:
+        return
+    if membership and set(membership.replicas) != {server.name for server in config.get_servers("replica")}:
+        yield f"the run stores its rounds on {', '.join(membership.replicas)}, not on the replicas of {config.path}"
+    listed_urls = list_peer_urls(config.servers.values())
+    revision = ((membership and membership.file_version) or FileVersion()).revision
+    if names := sorted(
+        name
+        for name, status in health.replicas.items()
+        if status.file_version.revision >= revision and list_peer_urls(status.listed_servers) != listed_urls
+    ):
+        yield f"the cluster file in force, on {', '.join(names)}, lists other etcd members; copy the bundles"
+    voter_sets = {
+        _read_voter_urls(config, member.name)
+        for member in config.get_servers("etcd")
+        if member.name not in health.problems
+    }
+    for voter_urls in voter_sets - {frozenset()}:
+        if extra_urls := sorted(voter_urls - listed_urls):
+            yield f"etcd's quorum still counts {', '.join(extra_urls)}, which {config.path} does not list"
+        if missing_urls := sorted(listed_urls - voter_urls):
+            yield f"{', '.join(missing_urls)} has no vote in the etcd cluster of {', '.join(sorted(voter_urls))}"
+
+
+def _read_voter_urls(config: Config, name: str) -> frozenset[str]:
+    """Returns the peer URLs of the voters that member `name` knows, or none if it does not answer."""
+    with contextlib.suppress(UnavailableError):
+        entries = EtcdGateway(config).list_members(config.servers[name])
+        return frozenset(entry["peerURLs"][0] for entry in entries if not entry.get("isLearner"))
+    return frozenset()
