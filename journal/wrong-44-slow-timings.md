@@ -4,8 +4,6 @@
 
 **Cause.** The timings shared the 2 s total timeout of a status request, although they grow with the run. No reply counted as no timings.
 
-**Fix.** Only a wait for data has a timeout. If no replica returns its timings, the read is retried and then raises UnavailableError.
-
-**Cost.** A silent replica delays a read of the timings by up to 5 s, not 2 s.
+**Fix.** The 2 s apply until the reply begins, and then only a wait for data has a timeout. If no replica returns its timings, the read is retried and then raises UnavailableError.
 
 **Test.** `test_archive_never_omits_timings_that_are_slow_to_arrive` in tests/inspection/test_lost_timings.py.

@@ -157,3 +157,11 @@ def test_full_disks_without_a_leader_show_as_a_pause(archive, tmp_path, monkeypa
     status = read_json("status", create_stopped_run(tmp_path / "run", archive, [5] * 3))
     assert status["state"] == expected_state
     assert status["reason"].startswith("the disk of replica-1 is full") == (free_bytes == 0)
+
+
+def test_export_refuses_the_head_of_an_interrupted_archive_without_an_index(archive, tmp_path):
+    truncate_history(archive, 4)
+    (archive / "timings.jsonl").unlink()
+    with pytest.raises(IntegrityError, match="incomplete"):
+        run_command("export", archive, "--output", tmp_path / "model.safetensors")
+    assert read_json("export", archive, "--output", tmp_path / "model.safetensors", "--round", 4)["round"] == 4

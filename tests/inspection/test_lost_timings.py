@@ -5,6 +5,7 @@ import shutil
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import ClientResponse
 
 import pullpush
 from pullpush.errors import UnavailableError
@@ -12,7 +13,6 @@ from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.protocol import routes
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.storage.store import Store
-from pullpush.transport.client import Transport
 from tests.cli.commands import wait_until
 from tests.inspection.commands import read_json
 from tests.inspection.test_local_directories import cluster as cluster
@@ -36,18 +36,18 @@ def test_worker_counts_come_from_the_records(cluster):
 
 @pytest.mark.parametrize("is_failing", [False, True])
 def test_archive_never_omits_timings_that_are_slow_to_arrive(cluster, tmp_path, monkeypatch, is_failing):
-    call = Transport.call
+    read_body = ClientResponse.read
 
-    async def call_slowly(transport, server, route, *arguments, **options):
-        if route is routes.TIMINGS:
+    async def read_slowly(response):
+        if response.url.path == routes.TIMINGS.get_path():
             if is_failing:
                 raise UnavailableError("the link is down")
             await asyncio.sleep(STATUS_TIMEOUT_SECONDS + 0.5)
-        return await call(transport, server, route, *arguments, **options)
+        return await read_body(response)
 
     with pullpush.Client(cluster.config.path) as client:
         wait_until(lambda: len(client.get_timings()) == 5)
-    monkeypatch.setattr(Transport, "call", call_slowly)
+    monkeypatch.setattr(ClientResponse, "read", read_slowly)
     with pullpush.Client(cluster.config.path, timeout_seconds=3 if is_failing else 30) as client:
         if is_failing:
             with pytest.raises(UnavailableError):

@@ -1,5 +1,6 @@
 """What `status` makes of the leader's view, and what the reading commands load."""
 
+import shutil
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
@@ -9,14 +10,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.client import Client
 from pullpush.config import RunSettings
+from pullpush.errors import UnavailableError
 from pullpush.inspection.metrics import RunCollector
 from pullpush.inspection.overview import Overview, estimate_remaining_seconds
 from pullpush.inspection.overview_text import format_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
+from tests.inspection.commands import read_json
+from tests.inspection.test_local_directories import cluster as cluster
 from tests.inspection.test_local_directories import create_stopped_run
 
 NOW = datetime(2030, 1, 1, tzinfo=UTC)
@@ -68,3 +73,35 @@ def test_exporter_follows_its_path_to_the_next_run(archive, tmp_path):
             collector.refresh()
             collector._client.close()
     assert collector.registry.get_sample_value("pullpush_round") == 0
+
+
+def test_exporter_goes_on_after_the_run_gave_up_rounds_that_it_saw(tmp_path):
+    tensors = {"weight": np.zeros(4, "f")}
+
+    def train_until(cluster, last_round):
+        with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round().number <= last_round:
+                worker.finish_round(1, 1.0)
+        cluster.stop()
+
+    with start_array_cluster(tmp_path, tensors, RunSettings(rounds=9, local_steps=1)) as cluster:
+        train_until(cluster, 1)
+        with Client(cluster.config.path, timeout_seconds=3) as client:
+            collector = RunCollector(client, RunFiles.locate(tmp_path))
+            shutil.rmtree(tmp_path / "data")
+            cluster.start()
+            train_until(cluster, 2)
+            collector.refresh()
+            collector._client.close()
+    assert collector.registry.get_sample_value("pullpush_round") == 2
+
+
+def test_status_finds_the_leader_that_took_over_during_its_probes(cluster, monkeypatch):
+    get_status = Client.get_status
+
+    def fail_once(client):
+        monkeypatch.setattr(Client, "get_status", get_status)
+        raise UnavailableError("no coordinator leads the run")
+
+    monkeypatch.setattr(Client, "get_status", fail_once)
+    assert read_json("status", cluster.config.path)["leader"]

@@ -89,6 +89,8 @@ class Client:
         Without `overwrite`, raises ConfigError if `path` holds anything but this run's export of this or a prior round.
         """
         record = self._models.load_round(round_number)
+        if round_number is None and not self.config:
+            check_unindexed_archive(self._reader.stores[0], record)
         if not overwrite:
             check_export_path(Path(path), record.round, lambda number: self.get_records(number, number)[0])
         write_export(Path(path), self._models.get_state(), record)

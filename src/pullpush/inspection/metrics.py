@@ -10,7 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from pullpush.client import Client
-from pullpush.errors import ConfigError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.inspection.overview import STATES, Overview, read_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LEFT_OUT_WINDOW, RunStatistics
@@ -36,17 +36,28 @@ class RunCollector(Collector):
 
     def refresh(self) -> None:
         """Reads the run once. If the path has come to name another run, it reads that one."""
-        if (authority := self._read_authority()) != self._authority:
+        if self._read_authority() != self._authority:
             with contextlib.suppress(ConfigError):  # `init` may still be writing the credentials.
-                client = Client(self._files.source, timeout_seconds=_TIMEOUT_SECONDS)
-                self._client.close()
-                self._client, self._authority = client, authority
+                self._reopen_client()
+        try:
+            self._read_metrics()
+        except IntegrityError:  # `resume` gave up rounds that this client has seen. Any other cause raises again.
+            self._reopen_client()
+            self._read_metrics()
+
+    def _read_metrics(self) -> None:
         overview, recent = read_overview(self._client, self._files)
         families = list(_describe_overview(overview))
         if recent and recent.rounds:
             with contextlib.suppress(UnavailableError):
                 families += _describe_statistics(recent, self._client)
         self._families = [family for family in families if family.samples]
+
+    def _reopen_client(self) -> None:
+        authority = self._read_authority()
+        client = Client(self._files.source, timeout_seconds=_TIMEOUT_SECONDS)
+        self._client.close()
+        self._client, self._authority = client, authority
 
     def _read_authority(self) -> bytes | None:
         if config := self._client.config:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import UTC, datetime
 
 from msgspec import Struct
@@ -13,7 +13,7 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import DOWN_WEIGHTED_WINDOW, LEFT_OUT_WINDOW, LeftOutWorker, RunStatistics
-from pullpush.inspection.server_health import probe_servers
+from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.failure_file import read_failure_file
@@ -107,11 +107,19 @@ def estimate_remaining_seconds(leader: RunStatus, finish_by: datetime | None, no
     return max(min(leader.remaining_seconds, (finish_by - now).total_seconds()), 0)
 
 
+def _read_leader_status(client: Client, pending_health: Future[ServerHealth]) -> RunStatus:
+    """Asks again after the probes, which wait for a silent leader about as long as a standby needs to take over."""
+    with contextlib.suppress(UnavailableError):
+        return client.get_status()
+    pending_health.result()
+    return client.get_status()
+
+
 def _add_server_states(overview: Overview, client: Client, config: Config) -> ReplicaView:
     with ThreadPoolExecutor(1) as pool:  # Both can take seconds when a site is cut off.
         pending_health = pool.submit(asyncio.run, probe_servers(config))
         try:
-            overview.leader = client.get_status()
+            overview.leader = _read_leader_status(client, pending_health)
         except UnavailableError as error:
             failure = read_failure_file(config, are_servers_running=any(pending_health.result().replicas.values()))
             overview.state = "failed" if failure else "no-leader"

@@ -136,10 +136,16 @@ class ReplicaSource(Source):
         causes = []
 
         async def read_from(name: str) -> list[RoundTimings]:
-            try:  # The reply grows with the run, so only a wait for data has a timeout.
-                return await self._transport.call(name, routes.TIMINGS, None, idle_seconds=STATUS_TIMEOUT_SECONDS)
-            except TRANSIENT_ERRORS as error:
-                causes.append(str(error))
+            path, body = routes.TIMINGS.get_path(), msgspec.msgpack.encode(None)
+            try:
+                async with (
+                    asyncio.timeout(STATUS_TIMEOUT_SECONDS) as timeout,
+                    self._transport.request(name, path, body, idle_seconds=READ_IDLE_SECONDS) as response,
+                ):
+                    timeout.reschedule(None)  # The body grows with the run, so only a wait for data has a timeout.
+                    return routes.TIMINGS.decode_reply(await response.read())
+            except (TimeoutError, *TRANSIENT_ERRORS) as error:
+                causes.append(str(error) or f"{name} is silent")
                 return []
 
         replies = await gather_all(map(read_from, self.list_replicas()))

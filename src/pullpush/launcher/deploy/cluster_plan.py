@@ -17,7 +17,7 @@ from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSet
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
-from pullpush.launcher.deploy.bundles import RUN_ID_FILE_NAME
+from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME
 from pullpush.launcher.deploy.revocations import find_revoked_workers
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.topology import plan_servers
@@ -72,6 +72,7 @@ class ClusterPlan:
             if config.run.finish_by:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
         _claim_credentials(config)
+        _check_revoked_indices(config)
         return config
 
     def _resolve_finish_by(self, text: str) -> datetime:
@@ -101,10 +102,13 @@ class ClusterPlan:
             raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
         config = Config.load(template)
         document = config.document
+        revoked = tuple(sorted(find_revoked_workers(config)))
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
-                raise ConfigError(f"{template}: both runs would share run.{field} = {value}; copy and edit the file")
-        revoked = tuple(sorted(find_revoked_workers(config)))
+                remark = f", and set run.revoked_workers = {list(revoked)} in the copy" if revoked else ""
+                raise ConfigError(
+                    f"{template}: both runs would share run.{field} = {value}; copy and edit the file{remark}"
+                )
         if revoked:
             indices = ", ".join(map(str, revoked))
             print(f"{template}: these revoked workers get no certificate: {indices}", file=sys.stderr)
@@ -150,6 +154,34 @@ def _claim_credentials(config: Config) -> None:
         raise ConfigError(
             f"{path.parent} belongs to the run of {os.fsdecode(owner)}; each run needs a directory of its own. If "
             f"{config.path.name} describes that same run, delete {path}"
+        )
+
+
+def _check_revoked_indices(config: Config) -> None:
+    """Raises ConfigError if an edit of `[[workers]]` since the last `init` has moved the revoked indices."""
+
+    def list_workers(version: Config) -> list[tuple[str, int]]:
+        """Returns the host of each worker index, and the worker's rank on it."""
+        ranks: dict[str, Iterator[int]] = defaultdict(itertools.count)
+        return [(group.host, next(ranks[group.host])) for group in version.document.workers for _ in range(group.count)]
+
+    paths = list(config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}"))
+    if not (config.revoked_workers and paths):
+        return
+    try:  # A host that left the file keeps an older bundle.
+        previous = max(map(Config.load, paths), key=lambda version: version.run.revision or 0)
+    except ConfigError:  # `init` is about to replace a damaged bundle.
+        return
+    if previous.revoked_workers != config.revoked_workers:
+        return
+    old_workers, new_workers = list_workers(previous), list_workers(config)
+    revoked = {old_workers[index] for index in previous.revoked_workers}
+    expected = {index for index, worker in enumerate(new_workers) if worker in revoked}
+    has_other_worker = any(new_workers[index] in old_workers for index in config.revoked_workers - expected)
+    if has_other_worker or expected - config.revoked_workers:
+        raise ConfigError(
+            f"{config.path}: the edit of [[workers]] has shifted the worker indices, so run.revoked_workers = "
+            f"{sorted(config.revoked_workers)} names other machines now; set it to {sorted(expected)}"
         )
 
 
