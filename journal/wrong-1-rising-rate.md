@@ -15,9 +15,3 @@ Each parameter group is compared with its own peak, since a sum hides a group th
 ## Test
 
 `test_rate_that_rises_inside_a_round` in tests/pytorch/test_batch_norm_properties.py.
-
-## Still open
-
-The comparison with plain BatchNorm found another failure. With batches of 4 and `local_steps` of 5, the statistics come from
-a single batch, and an MLP with six BatchNorm layers stays at 10% against 54%. With 50 local steps it has 72% against 51%. No
-fix was tried. An expected failure in tests/pytorch/test_open_bugs.py shows it.

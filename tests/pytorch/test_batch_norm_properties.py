@@ -163,6 +163,64 @@ def test_empty_batches_leave_the_buffers_unchanged(tmp_path):
     assert torch.equal(model[1].running_var, expected.running_var)
 
 
+@pytest.mark.parametrize("local_steps", [2, 10])
+def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
+    model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
+    step_counts = itertools.count(1)
+
+    def take_limited_step(*arguments):
+        assert next(step_counts) <= 4 * local_steps
+        take_step(*arguments)
+
+    batches = create_batches(4 * local_steps, batch_size=2)
+    train_in_worker(tmp_path, model, batches, 0.01, local_steps=local_steps, step=take_limited_step)
+    assert next(step_counts) == 4 * local_steps + 1
+
+
+def test_moving_average_may_be_updated_before_the_step(tmp_path):
+    model = nn.ModuleDict({"network": create_resnet(0), "average": create_resnet(0).requires_grad_(False)})
+
+    def update_and_step(model, optimizer, batch):
+        model["average"][1].running_mean.data.add_(1)
+        take_step(model["network"], optimizer, batch)
+
+    train_in_worker(tmp_path, model, create_batches(4), 0.01, local_steps=2, step=update_and_step)
+    assert (model["average"][1].running_mean == 4).all()
+
+
+def test_layers_that_are_converted_after_the_worker_use_the_fleet_statistics(tmp_path):
+    expected = train_in_worker(tmp_path / "original", create_resnet(1), create_batches(6), 0.01, local_steps=3)
+    model = create_resnet(1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9, foreach=True)
+    with (
+        start_cluster(tmp_path / "converted", model, rounds=2, local_steps=3, algorithm=ALGORITHM) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        nn.SyncBatchNorm.convert_sync_batchnorm(model)
+        for batch in worker.iterate(create_batches(6)):
+            take_step(model, optimizer, batch)
+    assert isinstance(model[1], nn.SyncBatchNorm)
+    torch.testing.assert_close(model.state_dict(), expected.state_dict())
+
+
+def test_batches_that_overflow_float16_are_skipped(tmp_path):
+    scaler = torch.amp.GradScaler("cpu", init_scale=1)
+
+    def take_scaled_step(model, optimizer, batch):
+        optimizer.zero_grad()
+        with torch.autocast("cpu", torch.float16):
+            loss = nn.functional.cross_entropy(model(batch[0]), batch[1])
+        scaler.scale(loss).backward()
+        scaler.step(optimizer)
+        scaler.update()
+
+    batches = create_batches(60)
+    for index in (0, 15, 16, 33):
+        batches[index][0].mul_(1e6)
+    model = train_in_worker(tmp_path, create_resnet(0), batches, 0.05, local_steps=10, step=take_scaled_step)
+    assert measure_accuracy(model) > 0.3
+
+
 def compile_blocks(model):
     torch.compiler.reset()
     for module in model:

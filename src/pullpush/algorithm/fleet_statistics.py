@@ -15,6 +15,21 @@ SKEW_FACTOR = 3.0
 """The weight of the committed statistics per unit of skew, which is the share of a layer's variance in the offset."""
 MAX_COMMITTED_WEIGHT = 0.5
 """The limit of that weight at the peak learning rate. A deep network diverges on committed statistics alone."""
+MAX_CENTERED_MEAN = 1.0
+"""The inputs count as centered if the first layer's typical mean, in deviations, is within this, and no untrained
+layer's is beyond twice it. The next two limits then do not apply: see journal/wrong-32-site-brightness.md."""
+MAX_MEAN_SENSITIVITY = 0.5
+"""The limit of the committed statistics' weight times the rate factor and the square of a layer's typical mean. They
+pass the gradient of the batch's mean, along which the loss's curvature grows with that square."""
+MAX_COMMITTED_MEAN = 2.5
+"""A layer whose typical committed mean exceeds this is off-center, and gives the committed statistics no weight. The
+buffers cancel a change of that mean, so its gradient would persist and distort the offsets."""
+REFERENCE_STEP_SIZE = 50.0
+"""Both squared means count in proportion less if the peak learning rate times a layer's step factor is below this."""
+MAX_APPLIED_OFFSET = 6.0
+"""The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger ones."""
+MIN_WINDOW_VALUE_COUNT = 64
+"""Statistics from fewer values per channel are so noisy that a deep network diverges on them."""
 OFFSET_RATE = 0.3
 """The part of its measured error by which an offset moves each round."""
 ANCHOR_WEIGHT = 0.05
@@ -56,7 +71,9 @@ class FleetStatistics:
     ) -> None:
         self.window = min(max(local_steps // 5, 1), 32)
         """The number of steps over which statistics are averaged."""
-        self.averaging_rate = 2 / (self.window + 1)
+        self.step_factors = np.full(len(channel_counts), np.inf)
+        """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
+        self._local_steps = local_steps
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
         self._round_number = 0
@@ -64,14 +81,35 @@ class FleetStatistics:
         self._peak_learning_rates: dict[int, float] = {}
         self._is_convolutional = is_convolutional
         self._is_unfit = np.zeros(len(self._epsilons), np.bool_)
-        self.reset()
+        # The largest so far, because training can shrink a mean without lowering the curvature along it.
+        self._peak_own_means, self._peak_committed_means = np.zeros((2, len(self._epsilons)))
+        self._has_centered_inputs = True
+        self._has_diverged = False
+        self._reset_measurements()
+
+    @property
+    def averaging_rate(self) -> float:
+        """The weight of a batch in the moving averages."""
+        return 2 / (self.window + 1)
+
+    def widen_window(self, value_count: float) -> bool:
+        """Takes a batch's values per channel, before `begin_round`. Returns whether `window` has grown."""
+        previous_window = self.window
+        self.window = max(self.window, math.ceil(MIN_WINDOW_VALUE_COUNT / value_count))
+        return self.window > previous_window
 
     def reset(self) -> None:
-        """Forgets what was measured, after a missed round or after local training diverged."""
+        """Call after local training diverged. The committed statistics, a possible cause, get no weight from now on."""
+        self._has_diverged = True
+        self._reset_measurements()
+
+    def _reset_measurements(self) -> None:
         shape = 2, len(self._epsilons)
         self._offsets, self._anchors, self._prediction_bias = np.zeros((3, *shape))
         self._previous_end, self._prediction = np.full((2, *shape), np.nan)
         self._has_offsets = np.zeros(shape[1], np.bool_)
+        self._sums = np.zeros((3, shape[1]))
+        """The moving averages of the means and variances, and their total weight."""
 
     def begin_round(
         self,
@@ -83,7 +121,10 @@ class FleetStatistics:
         """Takes the committed buffers, the first step's learning rates, and each layer's batch count (0 if unknown)."""
         is_first_round = self._finished_round_number != round_number - 1
         if is_first_round:
-            self.reset()
+            self._reset_measurements()
+        # A window that is longer than a round continues the last round's averages.
+        is_continued = (self.window > self._local_steps) & np.isfinite(self._sums).all(axis=0)
+        self._previous_sums = np.where(is_continued, self._sums, 0)
         self._round_number = round_number
         self._has_stepped = False
         self._rate_factor = 0.0
@@ -118,7 +159,9 @@ class FleetStatistics:
         """Returns the batch scales, the input scales and the shifts."""
         weights = self._compute_batch_weights()
         input_scales = (1 - weights) * np.exp(-self._committed[1])
-        shifts = weights * self._offsets[0] - input_scales * self._committed[0]
+        sizes = np.sqrt(self._average_by_layer(self._offsets[0] ** 2))
+        offsets = self._offsets[0] / np.maximum(sizes / MAX_APPLIED_OFFSET, 1)
+        shifts = weights * offsets - input_scales * self._committed[0]
         return np.stack([weights * np.exp(self._offsets[1]), input_scales, shifts])
 
     def get_next_step_count(self, step_count: int) -> int:
@@ -129,8 +172,9 @@ class FleetStatistics:
 
     def record(self, step_count: int, averages: Doubles, batch_counts: Doubles | int) -> None:
         """Takes moving averages of the batch means and variances, which began the round at zero."""
-        total_weights = 1 - (1 - self.averaging_rate) ** batch_counts
-        statistics = self._encode(averages / np.where(total_weights > 0, total_weights, np.nan))
+        decays = np.broadcast_to((1 - self.averaging_rate) ** batch_counts, len(self._epsilons))
+        self._sums = np.vstack([averages, 1 - decays]) + decays * self._previous_sums
+        statistics = self._encode(self._sums[:2] / np.where(decays < 1, self._sums[2], np.nan))
         is_finite = np.isfinite(statistics).all(axis=0)
         is_first = is_finite & ~self._get_is_measured() if self._has_stepped else is_finite
         self._has_stepped = step_count > 0
@@ -140,6 +184,19 @@ class FleetStatistics:
         # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
         np.copyto(self._anchors, self._measure_offsets(), where=is_first & self._is_calibrating)
         np.copyto(self._offsets, self._anchors, where=self._is_calibrating)
+        if is_start.any():
+            reference = np.where(self._is_initial, self._start, self._committed)
+            inverse_deviations = np.exp(-reference[1])
+            self._raise_peaks(self._peak_own_means, self._start[0] * inverse_deviations)
+            self._raise_peaks(self._peak_committed_means, self._committed[0] * inverse_deviations * ~self._is_initial)
+            input_mean = max(self._peak_own_means[0], self._peak_committed_means[0])
+            initial_mean = np.max(self._peak_own_means, where=self._is_initial, initial=0)
+            self._has_centered_inputs &= bool(max(input_mean, initial_mean / 2) <= MAX_CENTERED_MEAN)
+
+    def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
+        """Raises each channel's peak to the median absolute value of its layer."""
+        parts = np.split(np.abs(values), np.flatnonzero(np.diff(self._layer_indices)) + 1)
+        np.fmax(peaks, np.array([np.median(part) for part in parts])[self._layer_indices], out=peaks)
 
     def discard_unfit_buffers(self, batch_counts: Doubles) -> bool:
         """Call after the round's first `record`. Returns whether to undo the steps so far and begin the round again.
@@ -158,6 +215,9 @@ class FleetStatistics:
         if is_unfit[0] or (self._is_calibrating[0] and self._has_other_input_range(is_first_layer)):
             is_unfit = is_first_layer  # The later layers may fit once the first one does.
         self._is_unfit |= is_unfit
+        if is_unfit.any():
+            self._peak_own_means[:] = self._peak_committed_means[:] = 0
+            self._has_centered_inputs = True
         return bool(is_unfit.any())
 
     def _has_other_input_range(self, is_first_layer: NDArray[np.bool_]) -> bool:
@@ -178,20 +238,25 @@ class FleetStatistics:
     def finish_round(self, outer_momentum: float) -> Doubles:
         """Returns the buffers that should fit the next commit; NaN for a layer that has not trained in this round."""
         weights = self._compute_batch_weights()
-        self._offsets += OFFSET_RATE * np.nan_to_num(self._measure_offsets() - self._offsets) * self._has_offsets
+        # The mean of an off-center layer moves by many deviations a round, which is neither an offset nor a bias.
+        changes = np.nan_to_num((self._end[0] - self._previous_end[0]) * np.exp(-self._committed[1]))
+        gains = 1 / (1 + self._get_is_off_center() * self._average_by_layer(changes**2))
+        self._offsets += (
+            OFFSET_RATE * gains * np.nan_to_num(self._measure_offsets() - self._offsets) * self._has_offsets
+        )
         self._has_offsets |= self._get_is_measured()
         self._is_unfit[:] = False
         self._finished_round_number = self._round_number
         offsets = self._offsets + ANCHOR_WEIGHT * (self._anchors - self._offsets)
-        return self._convert_to_buffers(self._predict_statistics(outer_momentum), offsets, weights)
+        return self._convert_to_buffers(self._predict_statistics(outer_momentum, gains), offsets, weights)
 
-    def _predict_statistics(self, outer_momentum: float) -> Doubles:
+    def _predict_statistics(self, outer_momentum: float, gains: Doubles) -> Doubles:
         """Returns this worker's own statistics at the next commit."""
         # The outer step continues the line through the last two averages of the local models.
         origin = np.where(self._is_initial, self._end, self._start)
         np.copyto(origin, self._previous_end, where=np.isfinite(self._previous_end))
         # A local model differs from that average by noise and drift, whose effect persists from round to round.
-        self._prediction_bias += BIAS_RATE * np.nan_to_num(self._start - self._prediction)
+        self._prediction_bias += BIAS_RATE * gains * np.nan_to_num(self._start - self._prediction)
         change = MOMENTUM_FACTOR * outer_momentum * (self._end - origin)
         self._prediction[:] = self._end + change + self._prediction_bias
         self._previous_end[:] = self._end
@@ -207,9 +272,24 @@ class FleetStatistics:
         squares = self._offsets[0] ** 2
         skews = self._average_by_layer(squares / (squares + np.exp(2 * self._offsets[1])))
         weights: Doubles = self._rate_factor * (1 - np.minimum(SKEW_FACTOR * skews, MAX_COMMITTED_WEIGHT))
-        weights[self._is_initial] = 1
+        sensitivities = np.maximum(
+            self._rate_factor * self._get_step_fractions() * self._peak_own_means**2, MAX_MEAN_SENSITIVITY
+        )
+        np.maximum(weights, 1 - MAX_MEAN_SENSITIVITY / sensitivities, out=weights)
+        weights[self._is_initial | self._get_is_off_center() | self._has_diverged] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
         return weights
+
+    def _get_step_fractions(self) -> Doubles:
+        """Returns the factor by which each channel's squared mean counts toward the limits."""
+        if self._has_centered_inputs:
+            return np.zeros(len(self._epsilons))
+        peak_rate = max(self._peak_learning_rates.values(), default=0) or math.inf
+        step_sizes: Doubles = peak_rate * self.step_factors[self._layer_indices]
+        return np.minimum(step_sizes, REFERENCE_STEP_SIZE) / REFERENCE_STEP_SIZE
+
+    def _get_is_off_center(self) -> NDArray[np.bool_]:
+        return self._get_step_fractions() * self._peak_committed_means**2 > MAX_COMMITTED_MEAN**2
 
     def _convert_to_buffers(self, own: Doubles, offsets: Doubles, weights: Doubles) -> Doubles:
         log_deviations = own[1] - offsets[1]

@@ -1,5 +1,6 @@
 """Makes BatchNorm layers train on the fleet's statistics, which under label skew differ from a batch's."""
 
+import itertools
 from contextlib import ExitStack
 from typing import Any
 
@@ -20,8 +21,9 @@ class FleetBatchNorm:
     A layer in evaluation mode is not affected, and the buffers of one that stays in it are not changed.
     """
 
-    def __init__(self, model: nn.Module, local_steps: int) -> None:
+    def __init__(self, model: nn.Module, local_steps: int, optimizer: torch.optim.Optimizer | None = None) -> None:
         self._model = model
+        self._optimizer = optimizer
         self._layers: list[Any] = list(filter(is_batch_norm, model.modules()))
         self._channel_counts = [len(layer.running_mean) for layer in self._layers]
         epsilons = [layer.eps for layer in self._layers]
@@ -42,6 +44,7 @@ class FleetBatchNorm:
             layers: list[Any] = list(filter(is_batch_norm, self._model.modules()))
             if [len(layer.running_mean) for layer in layers] == self._channel_counts:
                 self._layers = layers
+        self._widen_window()
         # Moving or casting a model replaces its buffers.
         means = [mean for mean, _ in self._get_buffers()]
         if list(map(id, means)) != list(map(id, self._redirected_means)):
@@ -49,6 +52,8 @@ class FleetBatchNorm:
         for normalizer in self._normalizers:
             torch._foreach_zero_([normalizer.mean, normalizer.variance, normalizer.batch_count])
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
+        if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
+            self.statistics.step_factors = self._compute_step_factors(self._optimizer)
         self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
         self._calibration_step_count = self.statistics.calibration_step_count
         self._prepare_steps(0)
@@ -87,6 +92,8 @@ class FleetBatchNorm:
         batch_counts = self._record(step_count)
         if self._recorded_step_count == 0 and self.statistics.discard_unfit_buffers(batch_counts):
             return True
+        if self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0 and self._widen_window():
+            return True
         self._store_buffers(self.statistics.estimate_buffers())
         self._prepare_steps(step_count)
         return False
@@ -99,6 +106,30 @@ class FleetBatchNorm:
     def close(self) -> None:
         """Gives the layers their own behavior back."""
         self._redirection.close()
+
+    def _compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
+        """Takes the module before a layer, if its outputs are the layer's channels, to produce the layer's input."""
+        momentum = max(float(group["momentum"]) for group in optimizer.param_groups)
+        previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
+        factors = np.full(len(self._layers), np.inf)
+        for index, layer in enumerate(self._layers):
+            weight = dict(previous_modules.get(layer, nn.Module()).named_parameters(recurse=False)).get("weight")
+            if weight is not None and weight.dim() > 1 and len(weight) == self._channel_counts[index]:
+                # The curvature is the squared norm of the inputs' mean, which the weights project on a channel.
+                divisor = (1 - momentum) * weight.detach().float().square().mean().item()
+                factors[index] = 1 / divisor if divisor > 0 else np.inf
+        return factors
+
+    def _widen_window(self) -> bool:
+        """Returns whether the last batches were too small for the window. Only `begin_round` may follow True."""
+        if not self._normalizers:
+            return False
+        value_counts = _gather([[normalizer.value_count[:1]] for normalizer in self._normalizers])[0]
+        if not self.statistics.widen_window(float(np.min(value_counts, where=value_counts > 1, initial=2**31))):
+            return False
+        for normalizer in self._normalizers:
+            normalizer.averaging_rate = self.statistics.averaging_rate
+        return True
 
     def _redirect_layers(self, means: list[Tensor]) -> None:
         self._redirection.close()

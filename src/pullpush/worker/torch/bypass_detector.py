@@ -21,8 +21,11 @@ class BypassDetector:
                 self._entries.append((name, module, mean, mean.clone()))
 
     def check_buffers(self, called_layers: Collection[nn.Module]) -> None:
-        """Call at the next optimizer step, before the loop can write buffers itself, as for a moving average."""
+        """Call at the next optimizer step, while the layers that the forward pass used have gradients."""
         for name, module, mean, expected in self._entries:
+            has_gradient = any(parameter.grad is not None for parameter in module.parameters())
+            if called_layers and is_batch_norm(module) and not has_gradient:
+                continue  # The loop may write the buffers of an unused layer, as for a moving average.
             is_candidate = module not in called_layers and (module.training or not called_layers)
             if is_candidate and not torch.equal(mean, expected):
                 raise ConfigError(

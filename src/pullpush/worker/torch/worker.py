@@ -83,7 +83,7 @@ class Worker:
         if config.algorithm.batch_norm == "fleet":
             check_redirectable(model)
             if any(map(is_batch_norm, model.modules())):
-                self._batch_norm = FleetBatchNorm(model, config.run.local_steps)
+                self._batch_norm = FleetBatchNorm(model, config.run.local_steps, optimizer)
         arrays = convert_to_arrays(tensors)
         self.array_worker = ArrayWorker(arrays, cluster_file, specs=specs, index=index)
         self.config = self.array_worker.config
@@ -106,6 +106,8 @@ class Worker:
         self._has_begun = False
         self._is_stepping = False
         self._batch_step_count = 0
+        self._total_step_count = 0
+        """Of all rounds, including steps that were undone."""
         self._stall_detector = StallDetector(optimizer, self.index)
         self._write_back_detector = WriteBackDetector(optimizer)
         self._hooks = [
@@ -166,6 +168,7 @@ class Worker:
                 self._check_bypass(self._bypass_detector)
             self._correction.apply_step()
             average_second_moments(optimizer, self._averaged_parameters, self.step_count)
+            self._total_step_count += self.step_count < self.round.local_steps
             self.step_count += 1
             self._batch_step_count += 1
             self._write_back_detector.record_weights()
@@ -209,6 +212,8 @@ class Worker:
         elif not _are_finite(self._model.parameters()):
             # The loop skips every step from here on. The servers refuse this update, which resets the worker.
             self.step_count = self.round.local_steps
+        if self._has_used_step_budget(self.round):
+            self.step_count = max(self.step_count, self.round.local_steps)
         if self.array_worker.is_round_over(self.step_count):
             self._finish_round(self.round)
             self._begin_round()
@@ -217,6 +222,13 @@ class Worker:
             if self._batch_norm:
                 self._batch_norm.set_learning_rates(self._get_learning_rates())
         return self.round is not None
+
+    def _has_used_step_budget(self, current: Round) -> bool:
+        """Undone steps count toward the last rounds, since a loop may stop after `rounds * local_steps` steps."""
+        run = self.config.run
+        later_round_count = run.rounds - current.schedule_round - 1
+        is_used = self._total_step_count + later_round_count >= run.rounds * run.local_steps
+        return is_used and self.step_count > 0 and current.number > 1
 
     def _needs_calibration_step(self) -> bool:
         if not self._batch_norm or not self._batch_norm.count_calibration_step():

@@ -1,0 +1,103 @@
+"""An MLP on raw features, or on tiny batches, ends no worse with the fleet's statistics than with plain BatchNorm."""
+
+import copy
+import math
+
+import pytest
+import torch
+from torch import nn
+
+from harness.torch_training import run_workers, start_cluster, take_step
+from pullpush import Worker
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.worker.torch.batch_norm import FleetBatchNorm
+
+FEATURE_COUNT = 64
+PROTOTYPES = 0.5 * torch.randn(10, FEATURE_COUNT, generator=torch.Generator().manual_seed(0))
+
+
+def create_mlp():
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Linear(FEATURE_COUNT, 64), nn.BatchNorm1d(64), nn.ReLU(), nn.Linear(64, 10))
+
+
+def create_samples(count, mean, seed):
+    generator = torch.Generator().manual_seed(seed)
+    labels = torch.randint(10, (count,), generator=generator)
+    return mean + PROTOTYPES[labels] + torch.randn(count, FEATURE_COUNT, generator=generator), labels
+
+
+def measure_final_accuracy(directory, batch_norm, means, rounds=12, local_steps=40, batch_size=32):
+    """Trains a worker for each of `means`, and evaluates on all of their distributions."""
+    models = [create_mlp() for _ in means]
+
+    def train_worker(index):
+        model = models[index]
+        inputs, labels = create_samples(rounds * local_steps * batch_size, means[index], seed=index + 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.05, momentum=0.9, foreach=True)
+
+        def get_factor(completed_rounds):
+            return (1 + math.cos(math.pi * completed_rounds / rounds)) / 2
+
+        with Worker(model, optimizer, cluster.config.path, scheduler=get_factor, index=index) as worker:
+            for batch in worker.iterate(list(zip(inputs.split(batch_size), labels.split(batch_size), strict=True))):
+                take_step(model, optimizer, batch)
+
+    algorithm = AlgorithmSettings(batch_norm=batch_norm, rule="mean", upload_bits=32, download_bits=32)
+    options = {"rounds": rounds, "local_steps": local_steps, "deadline_seconds": 600, "algorithm": algorithm}
+    with start_cluster(directory / batch_norm, models[0], worker_count=len(means), **options) as cluster:
+        run_workers(train_worker, len(means))
+    inputs, labels = map(torch.cat, zip(*(create_samples(1000, mean, seed=100) for mean in means), strict=True))
+    with torch.no_grad():
+        return (models[0].eval()(inputs).argmax(1) == labels).float().mean().item()
+
+
+@pytest.mark.parametrize("means", [(30,), (100, 100), (-6, 0, 6), (-30, 0, 30), (8, 10, 12)], ids=str)
+def test_inputs_that_are_not_centered(tmp_path, means):
+    expected = measure_final_accuracy(tmp_path, "local", means)
+    assert measure_final_accuracy(tmp_path, "fleet", means) > expected - 0.02 > 0.3
+
+
+@pytest.mark.parametrize("local_steps", [1, 5])
+def test_short_rounds_of_tiny_batches_give_buffers_as_precise_as_plain_batch_norm(local_steps):
+    torch.manual_seed(0)
+    layer = nn.BatchNorm1d(64)
+    plain_layer = copy.deepcopy(layer)
+    batch_norm = FleetBatchNorm(layer, local_steps)
+    for round_number in range(1, 100 // local_steps):
+        batch_norm.begin_round(round_number, 0.1)
+        for step_count, batch in enumerate(torch.randn(local_steps, 4, 64), start=1):
+            layer(batch)
+            plain_layer(batch)
+            batch_norm.record_steps(step_count)
+        batch_norm.finish_round(local_steps, outer_momentum=0)
+    batch_norm.close()
+    assert layer.running_mean.norm() < 2 * plain_layer.running_mean.norm()
+
+
+def test_restarted_worker_measures_its_offsets_on_enough_tiny_batches():
+    torch.manual_seed(0)
+    layer = nn.BatchNorm1d(64)
+    layer.running_var.fill_(1.01)
+    batch_norm = FleetBatchNorm(layer, local_steps=5)
+    batch_norm.begin_round(7, 0.1)
+    while batch_norm.is_calibrating:
+        layer(torch.randn(4, 64))
+        if not batch_norm.count_calibration_step() and batch_norm.record_steps(1):
+            batch_norm.begin_round(7, 0.1)
+    channel_means = layer(torch.randn(10_000, 64)).mean(0)
+    batch_norm.close()
+    assert channel_means.std() < 0.2
+
+
+def test_worker_that_has_diverged_normalizes_by_its_batches():
+    layer = nn.BatchNorm1d(2)
+    batch_norm = FleetBatchNorm(layer, local_steps=5)
+    batch_norm.begin_round(1, 0.1)
+    batch_norm.statistics.reset()
+    for round_number in (1, 2):
+        batch_norm.begin_round(round_number, 0.1 / round_number**4)
+        outputs = layer(100 * (round_number - 1) + torch.randn(1000, 2))
+        batch_norm.finish_round(1, outer_momentum=0)
+    batch_norm.close()
+    assert outputs.mean().abs() < 0.1
