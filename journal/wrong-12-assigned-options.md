@@ -17,7 +17,13 @@ reaches a low floor in the first tenth, is refused.
 `test_option_that_on_round_end_assigns_is_refused_before_round_1_commits` and `test_function_that_is_too_short_is_refused` in
 tests/pytorch/test_schedule_oracle.py.
 
-## Still open
+## Schedules that differ between workers
 
-Schedules that differ between workers but all fit the run are not detected. Commit 4564a81 compares digests through the
-leader; that protocol change was not ported. An expected failure in tests/pytorch/test_open_bugs.py shows it.
+Each contribution now has a digest of the rate at the round's start, relative to the initial rate, and of the scheduler's lengths
+and milestones, so most differences show in round 1. The leader tells a worker if at least half of the contributors, and more
+than f, contradict it. One claim suffices only if the quorum needs every worker. Commit 4564a81 announced the most frequent digest,
+with which a tie let one worker stop another. The worker raises ConfigError after two such rounds in a row, since one difference
+can be a matter of rounding. Different initial rates are accepted, because they may follow a worker's batch size.
+
+tests/pytorch/test_schedule_agreement.py shows it. A `LambdaLR` with a slow decay is no longer refused as sized in steps if the
+script passes `scheduler_unit="round"`.

@@ -22,6 +22,11 @@ The fault suite reproduced this one. With unequal shards, a running worker kept 
 a worker that knows another one asks `/join` for them before its next round. That costs one request per worker and change.
 `test_promises_hold_when_workers_are_added_during_faults` in tests/faults/test_faults.py fails without it.
 
+## Exceptions of uploads
+
+An unexpected exception, such as MemoryError, ended a slice's upload unseen, and a round that needed the worker waited forever.
+`finish_round` now raises it: see tests/server/test_upload_errors.py.
+
 ## Still open
 
 Read, and neither reproduced nor fixed: the correction amplifies clamping at low rates. A transposed tie is still sent twice. A refused worker keeps its momentum, as the

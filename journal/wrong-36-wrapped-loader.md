@@ -8,7 +8,7 @@ Every epoch had the same batches, because only the outermost object got `set_epo
 
 ## Fix
 
-The iterables in a wrapper's attributes are followed.
+The iterables in a wrapper's attributes are followed, and so are the DataLoaders in its lists, tuples and dicts.
 
 ## Test
 

@@ -41,6 +41,14 @@ class Prefetcher:
         return len(self.loader)
 
 
+class Concatenation:
+    def __init__(self, **loaders):
+        self.loaders = loaders
+
+    def __iter__(self):
+        return itertools.chain(*self.loaders.values())
+
+
 def take_values(loader, past_step_count, batch_count):
     batches = itertools.islice(repeat_batches(loader, 0, past_step_count), batch_count)
     return [value for batch in batches for value in torch.as_tensor(batch).tolist()]
@@ -55,6 +63,7 @@ def take_values(loader, past_step_count, batch_count):
         lambda: DataLoader(VALUES, batch_sampler=BatchSampler(DistributedSampler(VALUES, 1, 0), 10, False)),
         lambda: DataLoader(ShuffledStream(), 10),
         lambda: Prefetcher(Prefetcher(DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)))),
+        lambda: Concatenation(first=DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0))),
         lambda: DataLoader(EpochStream(), 10, num_workers=1, persistent_workers=True),
     ],
 )

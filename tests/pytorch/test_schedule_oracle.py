@@ -201,6 +201,10 @@ def test_function_that_decays_only_beyond_the_last_round_is_refused(get_factor):
         start_schedule(get_factor)
 
 
+def test_slow_decay_is_accepted_if_the_script_says_that_it_counts_rounds():
+    assert get_options(start_schedule(lambda position: 0.995**position, "round"))[0] == pytest.approx(0.1 * 0.995**15)
+
+
 @pytest.mark.parametrize(
     ("get_factor", "message"),
     [(create_cosine(0, STEP_COUNT // 2), "rises again"), (lambda step: max(0.01, 1 - step / ROUNDS), "stays at 0.01")],

@@ -2,14 +2,17 @@
 
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 
 from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client
 from pullpush.config import RunSettings
+from pullpush.server.coordinator.pacing import measure_round_cost
 from pullpush.worker import array_worker, round_timer
 from pullpush.worker.pauses import PauseTracker
+from tests.server.builders import create_header
 
 
 def run_round(tracker, durations):
@@ -33,6 +36,18 @@ def test_pauses_that_have_stopped_are_not_predicted():
     tracker = PauseTracker()
     run_round(tracker, [0.05] * 5 + [2.0, 0.05, 2.0] + [0.05] * 12)
     assert tracker.predict_paused_seconds(20) == 0
+
+
+def test_prediction_covers_the_longer_of_two_kinds_of_pauses():
+    tracker = PauseTracker()
+    run_round(tracker, [0.05 + (2.0 if step % 60 == 0 else 0.5) * (step % 20 == 0) for step in range(1, 121)])
+    assert tracker.predict_paused_seconds(60) >= 3.0 - 1e-6
+
+
+def test_pauses_count_toward_the_cost_of_a_step_and_not_as_overhead():
+    """WRONG-47"""
+    cost = measure_round_cost([msgspec.structs.replace(create_header(), paused_seconds=5.0)], 6.5)
+    assert (cost.step_seconds, cost.overhead_seconds) == pytest.approx((6 / 500, 0.5))
 
 
 def test_worker_that_becomes_slow_has_a_new_step_rate():

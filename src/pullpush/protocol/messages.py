@@ -53,6 +53,8 @@ class Announcement(Struct, frozen=True, kw_only=True):
     failure: str | None = None
     shard_checksum: int | None = None
     """That of the open round's membership. A worker that knows another one asks `/join` for the shard sizes."""
+    has_other_schedule: bool = False
+    """Whether the receiving worker's `schedule_digest` was outvoted in round `head.round`."""
 
 
 class JoinReply(Struct, frozen=True):
@@ -75,6 +77,15 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     train_seconds: Seconds
     projected_seconds: Seconds
     """How long this worker would need, from announcement to delivery, for all steps of the round."""
+    paused_seconds: Seconds = 0.0
+    """The pauses between the steps, which `train_seconds` leaves out."""
+    schedule_digest: Annotated[str, Meta(max_length=16)] = ""
+    """Equal on workers with the same learning-rate schedule; empty if it is not to be compared."""
+
+    @property
+    def loop_seconds(self) -> float:
+        """The duration of the steps and their pauses, which both grow with the number of steps."""
+        return self.train_seconds + self.paused_seconds
 
 
 class WorkerReport(Struct, frozen=True):

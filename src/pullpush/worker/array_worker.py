@@ -16,9 +16,10 @@ from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
 from pullpush.config_error_file import record_contribution
+from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.messages import ContributionHeader, WorkerReport
+from pullpush.protocol.messages import Announcement, ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
 from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
@@ -93,6 +94,7 @@ class ArrayWorker:
             raise
         self._round: Round | None = None
         self._local_steps = self.config.run.local_steps
+        self._outvoted_round_count = 0
         self._timer = RoundTimer()
         self._pauses = PauseTracker()
         self._uploader = Uploader(self._connection)
@@ -153,16 +155,21 @@ class ArrayWorker:
         due_at = self._pauses.extend_deadline(self._connection.due_at)
         return self._timer.is_upload_due(due_at) and step_count >= self._min_local_steps
 
-    def finish_round(self, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> Outcome:
+    def finish_round(
+        self, step_count: int, learning_rate_sums: float | Mapping[str, float], *, schedule_digest: str = ""
+    ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
         `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name. If local
         training diverged or `min_local_steps` was raised above `step_count`, it returns at once, and the next round
-        starts from the committed model.
+        starts from the committed model. Raises ConfigError if `schedule_digest`, of up to 16 characters, is not empty
+        and differs from that of most workers in two rounds in a row.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
+        if len(schedule_digest) > 16:
+            raise ValueError(f"schedule_digest has {len(schedule_digest)} characters; the limit is 16")
         self._store_assigned_tensors()
         stopped_at = time.monotonic()
         train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
@@ -175,7 +182,7 @@ class ArrayWorker:
         if not self._is_superseded():
             step_fraction = min(step_count / current.local_steps, 1)
             self._consensus.record_work(self._order_by_tensor(learning_rate_sums), step_fraction)
-            header = self._create_header(current, step_count, train_seconds)
+            header = self._create_header(current, step_count, train_seconds, schedule_digest)
             refusal = self._upload_until_commit(header)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
@@ -191,6 +198,8 @@ class ArrayWorker:
         # Apply: download the committed aggregate, make the outer step and verify the model hash.
         announcement = self._thread.run(self._connection.wait_for_head(current.number))
         is_included = header is not None and announcement.sealed_nonce == header.nonce
+        if is_included:
+            self._check_schedule(announcement)
         self._committed.advance_to(announcement.head, is_included)
         self.milestones["sealed"] = self._committed.downloader.sealed_at
         self.milestones["committed"] = self._connection.opened_at
@@ -263,6 +272,15 @@ class ArrayWorker:
         is_allowed = min(self._min_local_steps, self._local_steps) <= header.steps < self.config.run.local_steps
         return is_allowed and self._uploader.refusal == "wrong-steps"
 
+    def _check_schedule(self, announcement: Announcement) -> None:
+        # A single difference can come from a rate that another math library rounds to the other side.
+        self._outvoted_round_count = self._outvoted_round_count + 1 if announcement.has_other_schedule else 0
+        if self._outvoted_round_count >= 2 and not announcement.head.is_final:
+            raise ConfigError(
+                f"the learning-rate schedule of worker {self.index} differs from that of other workers in round "
+                f"{announcement.head.round}; size it from load_worker_config().run, not from the length of the loader"
+            )
+
     def _is_superseded(self) -> bool:
         announcement = self._connection.announcement
         assert announcement is not None
@@ -275,7 +293,9 @@ class ArrayWorker:
             return np.array([values.get(spec.name, 0) for spec in specs], np.float32)
         return np.array([values] * len(specs), np.float32)
 
-    def _create_header(self, current: Round, step_count: int, train_seconds: float) -> ContributionHeader:
+    def _create_header(
+        self, current: Round, step_count: int, train_seconds: float, schedule_digest: str
+    ) -> ContributionHeader:
         compute_seconds = train_seconds * current.local_steps / max(step_count, 1)
         compute_seconds += self._pauses.predict_paused_seconds(current.local_steps)
         return ContributionHeader(
@@ -286,6 +306,8 @@ class ArrayWorker:
             steps=step_count,
             train_seconds=train_seconds,
             projected_seconds=self._timer.project_round_seconds(compute_seconds),
+            paused_seconds=self._pauses.paused_seconds,
+            schedule_digest=schedule_digest,
         )
 
     def _encode_slice(self, index: int) -> Bytes:
@@ -306,12 +328,18 @@ class ArrayWorker:
             self._thread.run(
                 self._connection.wait_for_head(
                     header.round,
-                    should_stop=lambda: uploader.refusal == "non-finite" or self._is_step_minimum_outdated(header),
+                    should_stop=lambda: (
+                        uploader.error is not None
+                        or uploader.refusal == "non-finite"
+                        or self._is_step_minimum_outdated(header)
+                    ),
                 )
             )
         finally:
             for upload in uploads:
                 upload.cancel()
+        if uploader.error:
+            raise uploader.error
         is_delivered = len(uploader.acknowledged_at) == len(uploads)
         self.milestones["delivered"] = max(uploader.acknowledged_at.values()) if is_delivered else time.monotonic()
         return uploader.refusal

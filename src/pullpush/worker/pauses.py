@@ -67,4 +67,7 @@ class PauseTracker:
         if elapsed_count > 2 * period:
             return 0.0
         pause_count = (elapsed_count + step_count) // period - elapsed_count // period
-        return pause_count * statistics.median_low(self._pause_seconds)
+        if pause_count == 0:
+            return 0.0
+        # A loop can have pauses of several lengths, and too low a prediction would cut every worker short.
+        return max(self._pause_seconds) + (pause_count - 1) * statistics.fmean(self._pause_seconds)

@@ -29,12 +29,15 @@ class Uploader:
         self._slots = TransferSlots()
         self.refusal: str | None = None
         """Why the current contribution is refused. A final reason stays; another ends with the next acknowledgement."""
+        self.error: Exception | None = None
+        """An unexpected exception that ended an upload."""
         self.acknowledged_at: dict[int, float] = {}
         """The time of each slice's first acknowledgement."""
 
     def begin_contribution(self) -> None:
         """Forgets the previous contribution, whose uploads must be cancelled."""
         self.refusal = None
+        self.error = None
         self.acknowledged_at = {}
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
@@ -62,7 +65,12 @@ class Uploader:
         while True:
             target = get_target()
             moved = connection.changed.wait_until(lambda: get_target() != target)  # noqa: B023 - awaited right away
-            await (race(moved, send_and_block(target)) if target else moved)
+            try:
+                await (race(moved, send_and_block(target)) if target else moved)
+            except Exception as error:  # Otherwise a round that needs this worker would wait forever.
+                self.error = error
+                connection.changed.notify()
+                return
 
     async def _send_slice(self, name: str, header: ContributionHeader, index: int, payload: Bytes) -> None:
         """Returns once aggregator `name` holds the slice or has finally refused it."""

@@ -14,6 +14,7 @@ from pullpush.server.coordinator.exchange import Exchange
 from pullpush.server.coordinator.fleet import Fleet
 from pullpush.server.coordinator.placement import place_slices
 from pullpush.server.coordinator.round_state import RoundState
+from pullpush.server.coordinator.schedule_votes import find_outvoted_workers
 from pullpush.server.coordinator.term import Term
 
 LINK_TIMEOUT_SECONDS = 0.7
@@ -35,6 +36,8 @@ class Collector:
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
+        self.state: RoundState
+        self._outvoted_workers: set[int] = set()
         self.open_round()
 
     def open_round(self) -> None:
@@ -42,6 +45,9 @@ class Collector:
         term = self._term
         head = term.run.head
         term.attempt_id = None
+        if head.round >= self._first_round:
+            digests = {worker: member.header.schedule_digest for worker, member in self.state.contributions.items()}
+            self._outvoted_workers = find_outvoted_workers(digests, term.config)
         self.state = RoundState(
             term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds, head.commit.next_local_steps
         )
@@ -98,6 +104,7 @@ class Collector:
             revoked=run.revoked,
             shard_checksum=self._term.shard_checksum,
             failure=self.failure,
+            has_other_schedule=worker in self._outvoted_workers,
         )
 
     def send_announcement(self) -> None:

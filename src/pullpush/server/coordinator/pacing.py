@@ -46,10 +46,10 @@ def measure_round_cost(
     `seconds_between_seals` is None in a leader's first round, whose duration includes the wait for the workers.
     `collect_seconds` is how long the round was open, up to its fixed deadline, and 0 without one.
     """
-    step_seconds = statistics.median(header.train_seconds / header.steps for header in headers)
+    step_seconds = statistics.median(header.loop_seconds / header.steps for header in headers)
     if seconds_between_seals is None:
         return RoundCost(step_seconds, 0.0)
-    train_seconds = statistics.median(header.train_seconds for header in headers)
+    train_seconds = statistics.median(header.loop_seconds for header in headers)
     # The wait for stragglers is no overhead: it shrinks with the steps, as the deadline does.
     straggler_seconds = max(collect_seconds - estimate_deadline(list(headers)), 0.0)
     step_seconds += straggler_seconds / statistics.median(header.steps for header in headers)

@@ -52,7 +52,7 @@ def estimate_deadline(headers: list[ContributionHeader], added_steps: int = 0) -
     It follows the median worker, so a minority cannot stretch it.
     """
     seconds = statistics.median(
-        header.projected_seconds + added_steps * header.train_seconds / header.steps for header in headers
+        header.projected_seconds + added_steps * header.loop_seconds / header.steps for header in headers
     )
     return DEADLINE_FACTOR * max(seconds, 0) + DEADLINE_SLACK_SECONDS
 

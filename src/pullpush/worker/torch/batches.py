@@ -68,12 +68,21 @@ def _list_loaders(loader: object) -> list[object]:
     for wrapper in loaders:
         if isinstance(wrapper, DataLoader):
             continue
-        for value in getattr(wrapper, "__dict__", {}).values():
+        for value in _list_members(wrapper):
             # A configuration with attribute access is a mapping, and seems to have every attribute.
             is_loader = isinstance(value, Iterable) and not isinstance(value, Mapping) and hasattr(value, "__dict__")
             if is_loader and id(value) not in map(id, loaders):
                 loaders.append(value)
     return loaders
+
+
+def _list_members(wrapper: object) -> Iterator[object]:
+    """Yields the attributes, and the DataLoaders that they hold in a list, a tuple or a dict."""
+    for value in getattr(wrapper, "__dict__", {}).values():
+        yield value
+        if isinstance(value, list | tuple | dict):
+            members = dict.values(value) if isinstance(value, dict) else value
+            yield from (member for member in members if isinstance(member, DataLoader))
 
 
 def _is_custom_sampler(sampler: object) -> bool:

@@ -14,6 +14,7 @@ from torch.optim.lr_scheduler import ChainedScheduler, CosineAnnealingWarmRestar
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
+from pullpush.worker.torch.schedule_digest import compute_digest, describe_schedule
 from pullpush.worker.torch.schedule_fit import MIN_RATE
 from pullpush.worker.torch.tensors import get_learning_rate
 
@@ -53,6 +54,8 @@ class Schedule:
         self._irregular_step_count = 0
         self._missing_call_count = 0
         self._round_state: Any = None
+        self._round_factor = 1.0
+        self._description: list[float] | None = None
         self._options: list[dict[str, float]] = []
         self._scheduler_class: Any = type(scheduler)
         if scheduler:
@@ -89,6 +92,18 @@ class Schedule:
             self._advance_scheduler(position)
         self._save_round_state(self._scheduler)
         self._record_rates()
+        # The initial rate may depend on a worker's batch size.
+        group = self._optimizer.param_groups[0]
+        self._round_factor = get_learning_rate(group) / float(group.get("initial_lr") or 1)
+
+    def compute_digest(self) -> str:
+        """Call after a round's steps. Returns a text that is equal on all workers with the same schedule."""
+        if self._unit is None:
+            return ""
+        if self._description is None:
+            run_length = self._rounds * self._get_round_length()
+            self._description = describe_schedule(self._scheduler, run_length) if self._scheduler else []
+        return compute_digest([self._round_factor, *self._description])
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""

@@ -67,7 +67,7 @@ def select_unit(
     if unit is None and is_sized_for(scheduler, rounds * local_steps):
         return "step"
     if unit:
-        check_fit(scheduler, unit, rounds, local_steps)
+        check_fit(scheduler, unit, rounds, local_steps, is_explicit=True)
     elif (mismatch := find_mismatch(scheduler, rounds)) and find_mismatch(scheduler, rounds * local_steps):
         raise ConfigError(
             f"{mismatch}, but the run has {rounds:,} rounds and {rounds * local_steps:,} steps; {_SIZE_ADVICE}"
@@ -75,12 +75,13 @@ def select_unit(
     return unit
 
 
-def check_fit(scheduler: LRScheduler, unit: SchedulerUnit, rounds: int, local_steps: int) -> None:
+def check_fit(
+    scheduler: LRScheduler, unit: SchedulerUnit, rounds: int, local_steps: int, *, is_explicit: bool = False
+) -> None:
     """Raises ConfigError unless the scheduler is sized for the run when it counts `unit`."""
     run_length = rounds * local_steps if unit == "step" else rounds
     if mismatch := find_mismatch(scheduler, run_length):
         raise ConfigError(f"{mismatch}, but the run has {run_length:,} {unit}s; {_SIZE_ADVICE}")
-    if unit == "round" and (late_decay := find_late_decay(scheduler, rounds, local_steps)):
-        raise ConfigError(
-            f'{late_decay}, but the run has {rounds:,} rounds; pass scheduler_unit="step", or {_SIZE_ADVICE}'
-        )
+    # A slow decay in rounds looks the same, so the script's own unit decides.
+    if unit == "round" and not is_explicit and (late_decay := find_late_decay(scheduler, rounds, local_steps)):
+        raise ConfigError(f'{late_decay}, but the run has {rounds:,} rounds; pass scheduler_unit="step" or "round"')

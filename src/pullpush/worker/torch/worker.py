@@ -280,7 +280,10 @@ class Worker:
         if self._on_round_end:
             self._on_round_end(self.array_worker)
             self._schedule.check_rates()
-        outcome = self.array_worker.finish_round(self.step_count, self._correction.get_learning_rate_sums())
+        rate_sums = self._correction.get_learning_rate_sums()
+        outcome = self.array_worker.finish_round(
+            self.step_count, rate_sums, schedule_digest=self._schedule.compute_digest()
+        )
         # No server checks the update of a worker that is late.
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
             restore_states(self._optimizer, self._initial_state)

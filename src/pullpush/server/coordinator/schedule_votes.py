@@ -1,0 +1,20 @@
+"""Finds the workers whose learning-rate schedule differs from the others'."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from pullpush.config import Config
+
+
+def find_outvoted_workers(digests: Mapping[int, str], config: Config) -> set[int]:
+    """Takes a round's `schedule_digest` by worker. Returns those that at least half of the voters contradict.
+
+    They must be more than f. One worker suffices only if the quorum needs all, so that it could stop the run anyway.
+    """
+    counts = Counter(filter(None, digests.values()))
+    min_opponent_count = max(config.byzantine_count + 1, 1 if config.quorum == config.worker_count else 2)
+    return {
+        worker
+        for worker, digest in digests.items()
+        if digest and counts.total() - counts[digest] >= max(min_opponent_count, counts[digest])
+    }

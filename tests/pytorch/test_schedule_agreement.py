@@ -1,0 +1,77 @@
+"""A worker whose schedule differs from the others' is refused, and no tolerated number of claims stops another."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.optim import lr_scheduler as schedulers
+
+from harness.torch_training import create_batches, create_classifier, run_workers, start_cluster, take_step
+from pullpush import Worker
+from pullpush.errors import ConfigError
+from pullpush.server.coordinator.schedule_votes import find_outvoted_workers
+from pullpush.worker.torch.schedule import Schedule
+
+
+def create_sequence(optimizer, length):
+    parts = [schedulers.LinearLR(optimizer, total_iters=5), schedulers.CosineAnnealingLR(optimizer, length - 5)]
+    return schedulers.SequentialLR(optimizer, parts, [5])
+
+
+@pytest.mark.parametrize(
+    "create_scheduler",
+    [
+        schedulers.CosineAnnealingLR,
+        create_sequence,
+        lambda optimizer, length: schedulers.OneCycleLR(optimizer, optimizer.defaults["lr"], total_steps=length),
+        lambda optimizer, length: schedulers.MultiStepLR(optimizer, [length // 2]),
+        lambda optimizer, length: schedulers.ExponentialLR(optimizer, 1 - 1 / length),
+        lambda optimizer, length: lambda position: 1 - position / length,
+    ],
+)
+def test_digest_of_round_2_depends_on_the_length_but_not_on_the_initial_rate(create_scheduler):
+    def compute_digest(rate, length):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate, momentum=0.9)
+        schedule = Schedule(optimizer, create_scheduler(optimizer, length), "round", rounds=100, local_steps=5)
+        schedule.begin_round(1)
+        return schedule.compute_digest()
+
+    assert compute_digest(0.1, 100) == compute_digest(0.37, 100) != compute_digest(0.1, 110)
+
+
+@pytest.mark.parametrize(
+    ("digests", "worker_count", "quorum", "expected"),
+    [
+        ("aab", 3, 2, {2}),
+        ("abc", 3, 2, {0, 1, 2}),
+        ("ab", 3, 2, set()),
+        ("ab", 2, 2, {0, 1}),
+        ("a  ", 3, 3, set()),
+        ("aaaabbbb", 40, 8, set()),
+        ("aaaabcde", 40, 8, {4, 5, 6, 7}),
+        ("aaaaabbbb", 40, 8, {5, 6, 7, 8}),
+    ],
+)
+def test_outvoted_workers(digests, worker_count, quorum, expected):
+    config = SimpleNamespace(worker_count=worker_count, quorum=quorum, byzantine_count=worker_count // 10)
+    assert find_outvoted_workers(dict(enumerate(map(str.strip, digests))), config) == expected
+
+
+def test_worker_whose_schedule_differs_from_the_majority_is_refused_after_two_rounds(tmp_path):
+    def train_worker(index):
+        model = create_classifier()
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+        scheduler = schedulers.MultiStepLR(optimizer, [9 if index == 0 else 7])
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=index) as worker:
+            try:
+                for batch in worker.iterate(create_batches(index)):
+                    if worker.round.number == 3:
+                        return "accepted"
+                    take_step(model, optimizer, batch)
+            except ConfigError as error:
+                return str(error)
+
+    with start_cluster(tmp_path, create_classifier(), worker_count=3, rounds=10, local_steps=2) as cluster:
+        refusal, *others = run_workers(train_worker, 3)
+    assert "schedule of worker 0 differs from that of other workers in round 2" in refusal
+    assert others == ["accepted", "accepted"]
