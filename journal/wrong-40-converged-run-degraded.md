@@ -6,5 +6,6 @@
 
 **Fix.** In such runs, the aggregate's cosine with the recent ones is -0.43 to -0.66, and its excess is under the limit. In the four ruined runs with one class per worker, the cosine was above -0.2.
 So the factor stays at a third or more while the cosine is under -0.25 and the excess under twice its limit. Those ruined runs still reach a fifth. The tester's case now exits with 0.
+Since [ACCURACY-19](accuracy-19-damped-iid-run.md), IID runs keep their whole rate, and this floor matters only for mildly skewed ones.
 
 **Test.** `test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not_degraded`.

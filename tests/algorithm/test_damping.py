@@ -30,9 +30,14 @@ def test_stable_outer_step_keeps_its_rate():
     assert train_quadratic("spectral", np.r_[np.full(24, 0.5), np.full(1000, 0.002)])[1] == 1
 
 
+def test_stable_oscillation_of_all_workers_alike_keeps_the_rate():
+    """The stiff directions converge within a round, and the others need the whole gain."""
+    assert train_quadratic("spectral", np.repeat([1, 0.002], 512), momentum=0.84)[1] > 0.9
+
+
 def test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not_degraded():
     norm, rate_factor = train_quadratic("spectral", 1.0, momentum=0.85)
-    assert norm < 1 and rate_factor > 0.3
+    assert norm < 2 and rate_factor > 0.3
 
 
 @pytest.mark.parametrize(

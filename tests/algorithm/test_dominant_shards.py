@@ -29,7 +29,7 @@ def compute_factors(biases, scales=1.0, trusts=1.0):
         update_exemptions(state, inputs, np.r_[trust, np.ones(39)])
         factor, *other_factors = compute_exemption_factors(state, inputs, 1.25)
         assert set(other_factors) == {1}
-        state.damping_row[:-4] = SHARD_WEIGHTS @ inputs.sketches
+        state.previous_aggregate[:] = SHARD_WEIGHTS @ inputs.sketches
         factors.append(factor)
     return factors
 

@@ -22,6 +22,14 @@ REVERSING_EXCESS_LIMIT = 0.15
 EXCESS_LIMITS = (0.025, 1.0)
 """Of the excess without progress, in units of the squared spread and of the noise. The larger limit applies."""
 MIN_PROGRESS_COSINE = 0.1
+MIN_UNIFORMITY = 6.0
+"""Of the workers' median reversal over its median absolute deviation. Workers with IID shards reverse alike."""
+UNIFORM_EXCESS_LIMIT = 2.0
+"""In units of the squared spread. A smaller uniform oscillation is harmless, and a lower rate would slow the run."""
+_MAX_UNIFORMITY = 15.0
+_MIN_MEASURED_REVERSAL = 0.015  # in squared spreads; below it, the workers' noise hides the uniformity
+_UNIFORMITY_AVERAGING_RATE = 0.3
+_UNIFORM_RECOVERY_RATE = 0.05
 _AVERAGING_RATE = 0.2
 _DECREASE_RATE = 0.05
 _RECOVERY_RATE = 0.001
@@ -33,9 +41,10 @@ def compute_rate_factor(
 ) -> float:
     """Returns the factor on this round's outer rate, and advances `state.damping_row`.
 
-    That row holds the previous aggregate, three moving averages and the logarithm of the factor.
+    That row holds three moving averages, the logarithm of the factor, and the uniformity of recent reversals.
     """
-    previous_aggregate, averages, log_factor = np.split(state.damping_row, [-4, -1])
+    previous_aggregate = state.previous_aggregate
+    averages, log_factor, uniformity = np.split(state.damping_row, [3, 4])
     squared_norm = float(multiply_arrays(aggregate, aggregate))
     distances = np.minimum(np.linalg.norm(sketches - aggregate, axis=1), _MAX_RATIO * spread)
     # Distances from the updates' own mean understate their noise by this factor. One update alone may be all noise.
@@ -44,7 +53,12 @@ def compute_rate_factor(
     noise = max(noise, 1e-100)
     excess = squared_norm - noise
     # The median keeps a minority of the updates from setting the reversal.
-    reversal = -np.median(multiply_arrays(sketches, previous_aggregate))
+    reversals = -multiply_arrays(sketches, previous_aggregate)
+    reversal = np.median(reversals)
+    if reversal > max(_MIN_MEASURED_REVERSAL * spread**2, REVERSAL_LIMITS[1] * squared_norm):
+        deviation = max(np.median(np.abs(reversals - reversal)), reversal / _MAX_UNIFORMITY)
+        uniformity += _UNIFORMITY_AVERAGING_RATE * (reversal / deviation - uniformity)
+    is_uniform = uniformity[0] > MIN_UNIFORMITY
     reversal_limit = max(REVERSAL_LIMITS[0] * spread**2, REVERSAL_LIMITS[1] * squared_norm, 1e-100)
     displacement = state.get_displacements()[-1].astype(np.float64)
     values = [
@@ -52,13 +66,16 @@ def compute_rate_factor(
         excess / max(EXCESS_LIMITS[0] * spread**2, EXCESS_LIMITS[1] * noise),
         multiply_arrays(aggregate, displacement) / (np.sqrt(squared_norm * np.square(displacement).sum()) + 1e-100),
     ]
+    if is_uniform:
+        values[:2] = np.minimum(values[:2], excess / max(UNIFORM_EXCESS_LIMIT * spread**2, 1e-100))
     if previous_aggregate.any():
         averages += _AVERAGING_RATE * (np.clip(values, -_MAX_RATIO, _MAX_RATIO) - averages)
     previous_aggregate[:] = aggregate
 
     reversal_ratio, excess_ratio, progress_cosine = averages
     ratio = max(reversal_ratio, excess_ratio if progress_cosine < MIN_PROGRESS_COSINE else 0)
-    change = _DECREASE_RATE * (1 - ratio) if ratio > 1 else _RECOVERY_RATE
+    recovery_rate = _UNIFORM_RECOVERY_RATE if is_uniform else _RECOVERY_RATE
+    change = _DECREASE_RATE * (1 - ratio) if ratio > 1 else recovery_rate
     is_settled = progress_cosine < SETTLED_LIMITS[0] and excess_ratio < SETTLED_LIMITS[1]
     log_factor[:] = np.clip(log_factor + change, np.log(SETTLED_RATE_FACTOR if is_settled else MIN_RATE_FACTOR), 0)
     # Rounding keeps the committed rate the same under every math library.

@@ -66,7 +66,7 @@ def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles) ->
     if not is_settling:
         losses = np.maximum(losses, np.interp(excesses, BIAS_EXCESS_RANGE, [0, 1]))
         if min(growth, previous_growth) > DIVERGENCE_GROWTH:
-            aggregate = state.damping_row[:-4].astype(np.float64)
+            aggregate = state.previous_aggregate.astype(np.float64)
             cosines = multiply_arrays(directions, aggregate) / (np.linalg.norm(aggregate, axis=0) + 1e-100)
             losses[cosines - np.median(cosines) > DIVERGENCE_COSINE] = 1
     stored_losses = state.exemption_rows[:, -1]

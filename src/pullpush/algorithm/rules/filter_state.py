@@ -44,7 +44,7 @@ class FilterState:
         tensor_count = min(tensor_count, MAX_TENSOR_SUM_COUNT)
         shapes = [
             (_DISPLACEMENT_ROW_COUNT + worker_count, _ROW_SIZE),
-            (1, SKETCH_SIZE + 4),
+            (1, SKETCH_SIZE + 5),
             (worker_count, 2),
             (worker_count, tensor_count * TENSOR_SKETCH_SIZE),
             (worker_count, DIRECTION_SUM_SIZE + 2),
@@ -59,7 +59,7 @@ class FilterState:
         rows = sections[0].reshape(-1, _ROW_SIZE)
         self._displacement_rows = rows[:_DISPLACEMENT_ROW_COUNT, :-1]
         self.worker_rows = rows[_DISPLACEMENT_ROW_COUNT:]
-        self.damping_row = sections[1]
+        self.previous_aggregate, self.damping_row = np.split(sections[1], [SKETCH_SIZE])
         self.opposition_rows = sections[2].reshape(worker_count, -1)
         self.tensor_sums = sections[3].reshape(worker_count, tensor_count, TENSOR_SKETCH_SIZE)
         self.exemption_rows = sections[4].reshape(worker_count, -1)

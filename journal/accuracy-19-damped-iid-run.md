@@ -1,0 +1,14 @@
+# ACCURACY-19: the damping slowed a stable IID run
+
+**Found by** the tester of workers. Sixteen IID workers trained a linear model on features of unequal scales. It reached 72.5%, against 77.1% on f832a16.
+
+**Cause.** The stiff directions converge within a round, so at an outer rate of 1.3 they oscillate, stably and harmlessly. The damping of ACCURACY-1 halved the rate for them, and the slow directions lost half of their gain.
+
+**Fix.** With IID shards, all workers reverse the previous aggregate alike: the median reversal is about 15 times its median absolute deviation, against 1 to 4 with sorted classes.
+Above 6, the rate falls only if the aggregate's squared norm exceeds twice the squared spread, and it recovers by 5% a round. The tester's case now gives 76.8% against 77.0%.
+
+**Failed attempts.** A faster recovery while the aggregates make progress gave 74.9%. A recovery of 0.5 / round cost two classes per worker 5 points at round 200.
+
+**What remains.** Skewed shards that would be stable are still damped: 20 workers with five classes each reach 76.0% in 100 rounds, and 78.1% without damping (simulated).
+
+**Test.** `test_stable_oscillation_of_all_workers_alike_keeps_the_rate`.
