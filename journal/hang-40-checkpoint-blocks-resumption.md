@@ -22,4 +22,7 @@ and five other initializations were not.
 ignored like a checkpoint. A checkpoint far from every commit, such as a slow moving average, is refused; the error names the
 file whose deletion skips the check.
 
+The retester of the operator's tools broke the first version in three ways: [HANG-62](hang-62-warm-up-checkpoint.md),
+[HANG-63](hang-63-checkpoint-blocks-recovery.md) and [WRONG-63](wrong-63-replaced-weights.md).
+
 **Tests.** `test_script_that_loads_its_checkpoint_*` and `test_unedited_script_*` in `tests/cli/test_run_identity.py`.

@@ -19,6 +19,7 @@ from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, OverdueError, RunFailedError
 from pullpush.inspection.outcome import check_run_outcome
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.local.model_similarity import is_resampled
 from pullpush.storage.failure_file import write_failure_file
 from pullpush.storage.model_file import load_model
 from pullpush.storage.store import Store
@@ -46,13 +47,13 @@ import pullpush
 
 path = "checkpoint.npy"
 generator = np.random.default_rng(int(os.environ.get("JOB_ID", 0)))
-initial = generator.standard_normal(1000, "f")
+initial = generator.standard_normal((40, 25), "f")
 with pullpush.ArrayWorker({"weight": np.load(path) if os.path.exists(path) else initial}) as worker:
     while current := worker.begin_round():
         if current.number == 2 and os.environ.get("BLOCK"):
             time.sleep(600)
         weight = worker.tensors["weight"]
-        weight += 0.5 * generator.standard_normal(1000, "f")
+        weight += 0.5 * generator.standard_normal((40, 25), "f")
         np.save(path, weight)
         if current.number == 3:
             pass
@@ -272,3 +273,34 @@ def test_advice_to_copy_a_template_names_its_revocations(tmp_path, init_options)
     record_revocations(Config.load(path), [1])
     with pytest.raises(ConfigError, match=re.escape("set run.revoked_workers = [1] in the copy")):
         run_command("init", tmp_path / "next-night", "--template", path)
+
+
+def test_checkpoint_from_a_warm_up_resumes_from_one_replica(tmp_path):
+    script = CHECKPOINT_SCRIPT.replace("0.5 *", "(0.001 if current.number == 1 else 0.1) *")
+    script = script.replace("pass", "raise pullpush.ConfigError('a bug')").replace("number == 3", "number == 2")
+    (tmp_path / "train.py").write_text(script)
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    for store in sorted(map(Store, tmp_path.glob("runs/*/data/replica-*")), key=Store.find_last_round)[:2]:
+        shutil.rmtree(store.directory)
+    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+
+
+def test_two_trained_models_of_one_recipe_are_no_change_of_seed():
+    def create_model(seed, trained_scale):
+        generator = np.random.default_rng(seed)
+        update = generator.standard_normal((128, 4)) @ generator.standard_normal((4, 32))
+        return {"weight": generator.standard_normal((128, 32)) + trained_scale * update}
+
+    assert is_resampled(create_model(0, 0), create_model(1, 0))
+    assert not is_resampled(create_model(0, 0.4), create_model(1, 0.4))
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-3: after one round, related weights pass for a checkpoint of a warm-up")
+def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
+    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("0.5 *", "0.001 *")
+    script = script.replace("pass", "raise pullpush.ConfigError('a bug')").replace("number == 3", "number == 2")
+    (tmp_path / "train.py").write_text(script)
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    initial = load_model(next(tmp_path.glob("runs/*/initial.safetensors")))[0]["weight"]
+    np.save(tmp_path / "checkpoint.npy", initial + 0.1 * initial[::-1])
+    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr

@@ -69,18 +69,22 @@ def test_directory_of_another_run_is_refused(run):
 
 
 def test_directory_has_no_head_while_its_host_name_leads_to_another_machine(run, monkeypatch):
-    # Only `bind` gets this address, which is reserved for documentation.
-    entry = socket.AF_INET, socket.SOCK_DGRAM, 0, "", ("192.0.2.1", 0)
+    address = "192.0.2.1"  # Reserved for documentation. No socket gets it.
     resolve = socket.getaddrinfo
 
     def resolve_elsewhere(host, port, *arguments, **options):
-        return [entry] if options.get("type") == socket.SOCK_DGRAM else resolve(host, port, *arguments, **options)
+        if options.get("type") == socket.SOCK_DGRAM:
+            return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", (address, 0))]
+        return resolve(host, port, *arguments, **options)
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_elsewhere)
+    monkeypatch.setattr("pullpush.storage.data_origin._is_local_address", lambda _: False)
+    assert read_head_round(run) == 5  # The server had a loopback address, and this reader shares its file system.
+    serve_directory(run)
+    assert read_head_round(run) == 5
+    address = "192.0.2.2"
     with pytest.raises(UnavailableError, match="is a copy"):
         read_head_round(run)
-    serve_directory(run)  # A host behind NAT never has its own address.
-    assert read_head_round(run) == 5
 
 
 def test_directory_has_no_head_once_a_reader_has_seen_a_later_round(cluster, tmp_path):

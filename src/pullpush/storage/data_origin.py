@@ -1,6 +1,7 @@
 """Tells the data directory that a one-host run's servers use from a copy of it, and from another run's."""
 
 import contextlib
+import ipaddress
 import socket
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,7 +12,6 @@ from pullpush.storage.store import Store
 
 _RUN_ID_FILE_NAME = "run.id"
 _LIVE_ROUND_FILE_NAME = "live-round"
-_LOCAL_ADDRESS = "local"
 
 
 def _get_server_file(config: Config, host: str, suffix: str) -> Path:
@@ -26,17 +26,21 @@ def record_origin(config: Config, host: str) -> None:
         path.unlink(missing_ok=True)
         address_path.unlink(missing_ok=True)
         write_durably(path, [str(_get_server_file(config, host, "lock").stat().st_ino).encode()])
-        write_durably(address_path, [_resolve_location(host).encode()])
+        write_durably(address_path, [" ".join(_resolve_addresses(host)).encode()])
 
 
-def _resolve_location(host: str) -> str:
-    """Returns whether `host` is this machine or else, as behind NAT, its addresses. Raises OSError if it has none."""
-    entries = socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM)
-    for family, kind, _, _, address in entries:
-        with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
-            probe.bind(address)
-            return _LOCAL_ADDRESS
-    return " ".join(sorted({str(address[0]) for *_, address in entries}))
+def _resolve_addresses(host: str) -> set[str]:
+    """Returns the addresses of `host` that other machines could use too. Raises OSError if it does not resolve."""
+    addresses = {str(address[0]) for *_, address in socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM)}
+    return {address for address in addresses if not ipaddress.ip_address(address).is_loopback}
+
+
+def _is_local_address(address: str) -> bool:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    with contextlib.suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+        probe.bind((address, 0))
+        return True
+    return False
 
 
 def record_live_head(config: Config, stores: Sequence[Store], head_round: int) -> None:
@@ -63,8 +67,9 @@ def is_data_outdated(config: Config, last_round: int) -> bool:
         return True
     host = config.get_servers("replica")[0].host
     with contextlib.suppress(OSError):
-        recorded = _get_server_file(config, host, "address").read_text(errors="replace")
-        return _resolve_location(host) not in (recorded, _LOCAL_ADDRESS)
+        recorded = _get_server_file(config, host, "address").read_text(errors="replace").split()
+        if recorded and (addresses := _resolve_addresses(host)):
+            return addresses.isdisjoint(recorded) and not any(map(_is_local_address, addresses))
     return False
 
 

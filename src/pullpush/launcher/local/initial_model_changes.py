@@ -65,7 +65,7 @@ def check_initial_values(config: Config, write_initial_model: ModelWriter, *, is
         return
     if not is_edited and is_resampled(changed, load_model(config.initial_model_path)[0]):
         return
-    if not is_checkpoint_of_run(config, changed):
+    if not is_checkpoint_of_run(config, changed, is_edited=is_edited):
         raise ConfigError(
             f"the script now gives {next(iter(changed))!r} other initial values than this run started from, and they "
             "are no checkpoint of it; choose another --output-directory for a new run from them, or undo that change "

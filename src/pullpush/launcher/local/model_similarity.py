@@ -1,55 +1,93 @@
 """Classifies initial values that differ from round 0. journal/hang-40-checkpoint-blocks-resumption.md."""
 
+import asyncio
 import contextlib
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterator, Iterable, Mapping
 
 import numpy as np
 
-from pullpush.client.model_loader import ModelLoader
-from pullpush.client.reader import RunReader
 from pullpush.config import Config
+from pullpush.errors import IntegrityError
+from pullpush.launcher.local.local_cluster import list_replica_stores
 from pullpush.protocol.layout import Array, remove_compile_prefixes
+from pullpush.protocol.records import Commit
+from pullpush.storage.directory_source import DirectorySource
+from pullpush.storage.model_state import ModelState, Slicing
 
 _MAX_CHECKPOINT_DISTANCE = 4.0
-"""In units of a round's step plus its spread. The next round can be three times as long during a warm-up."""
+"""In units of a round's movement: its step plus its spread."""
 _MIN_SAMPLE_SIZE = 64
 _MAX_QUANTILE_ERROR = 50.0
 """The squared distance of two sorted samples of one distribution, in units of its variance. The mean is under 10."""
+_MIN_MATRIX_SIDE = 8
+_MAX_MATRIX_SIDE = 512
+_MAX_SINGULAR_VALUE = 1.2
+"""In units of the largest singular value that a matrix of independent values is expected to have."""
 
 Tensors = Mapping[str, Array]
 
 
-def is_checkpoint_of_run(config: Config, tensors: Tensors) -> bool:
-    """Returns whether `tensors` are as close to a committed model of the stopped run as its workers' models were."""
-    with contextlib.closing(RunReader(config, timeout_seconds=0)) as reader:
-        loader = ModelLoader(reader)
-        manifest = loader.get_state().slicing.manifest
-        specs = {remove_compile_prefixes(spec.name): spec for spec in manifest.tensors}
-        if any(name not in specs or specs[name].shape != array.shape for name, array in tensors.items()):
-            return False
-        parameters = {name: array for name, array in tensors.items() if specs[name].kind == "parameter"}
-        if not parameters or any(specs[name].kind == "constant" for name in tensors):
-            return False
-        total_size = sum(spec.size for spec in manifest.tensors if spec.kind == "parameter")
-        spread_factor = math.sqrt(sum(array.size for array in parameters.values()) / total_size)
+def is_checkpoint_of_run(config: Config, tensors: Tensors, *, is_edited: bool) -> bool:
+    """Returns whether `tensors` are as close to a model of the stopped run as its workers' models were.
 
-        def load_parameters(round_number: int) -> tuple[Tensors, float]:
-            spread = loader.load_round(round_number).commit.spread
-            model = loader.get_state().get_tensors()
-            return {name: model[specs[name].name].copy() for name in parameters}, spread_factor * spread
+    Any replica's copy of a round counts, since the servers may have yet to repair the others. If the script
+    `is_edited`, new weights are likely enough that the open round gets no allowance for a rising rate.
+    """
+    stores = sorted(list_replica_stores(config), key=lambda store: -store.find_last_round())
+    return asyncio.run(_search_rounds(DirectorySource(stores), stores[0].find_last_round(), tensors, is_edited))
 
-        # Replay runs forward from a snapshot, and a checkpoint is usually recent.
-        last_round = reader.find_last_committed_round()[0]
-        for first_round in reversed(range(0, last_round, manifest.snapshot_interval)):
-            previous = load_parameters(first_round)[0]
-            for round_number in range(first_round + 1, min(first_round + manifest.snapshot_interval, last_round) + 1):
-                model, spread = load_parameters(round_number)
-                limit = _MAX_CHECKPOINT_DISTANCE * (_compute_distance(model, previous) + spread)
-                if _compute_distance(parameters, model) <= limit and _are_correlated(parameters, model):
-                    return True
+
+async def _search_rounds(source: DirectorySource, last_round: int, tensors: Tensors, is_edited: bool) -> bool:
+    manifest = (await source.read_record(0)).manifest
+    assert manifest is not None
+    specs = {remove_compile_prefixes(spec.name): spec for spec in manifest.tensors}
+    if any(name not in specs or specs[name].shape != array.shape for name, array in tensors.items()):
+        return False
+    parameters = {name: array for name, array in tensors.items() if specs[name].kind == "parameter"}
+    if not parameters or any(specs[name].kind == "constant" for name in tensors):
+        return False
+    total_size = sum(spec.size for spec in manifest.tensors if spec.kind == "parameter")
+    spread_factor = math.sqrt(sum(array.size for array in parameters.values()) / total_size)
+    state = ModelState(Slicing(manifest))
+
+    # Replay runs forward from a snapshot, and a checkpoint is usually recent. The ranges overlap by two rounds.
+    for stop_round in range(last_round, 0, -manifest.snapshot_interval):
+        first_round = max(stop_round - manifest.snapshot_interval - 1, 0)
+        previous: Tensors | None = None
+        previous_movement = 0.0
+        with contextlib.suppress(IntegrityError):  # The rounds before a damaged one can still match.
+            async for commit in _replay_rounds(source, state, first_round, stop_round):
+                stored = state.get_tensors()
+                model = {name: stored[specs[name].name].copy() for name in parameters}
+                if previous:
+                    movement = _compute_distance(model, previous) + spread_factor * commit.spread
+                    limit = _MAX_CHECKPOINT_DISTANCE * movement
+                    if commit.round == last_round and not is_edited:
+                        limit = _extrapolate_limit(limit, movement, previous_movement)
+                    if _compute_distance(parameters, model) <= limit and _are_correlated(parameters, model):
+                        return True
+                    previous_movement = movement
                 previous = model
     return False
+
+
+def _extrapolate_limit(limit: float, movement: float, previous_movement: float) -> float:
+    """Returns the limit for the round that was open, whose rate may be far higher during a warm-up."""
+    if movement and not previous_movement:  # After one round, its growth is unknown.
+        return math.inf
+    return limit * movement / previous_movement if movement > previous_movement else limit
+
+
+async def _replay_rounds(source: DirectorySource, state: ModelState, first: int, last: int) -> AsyncIterator[Commit]:
+    """Yields the commits of rounds `first` to `last`, each while `state` holds its model."""
+    snapshot_round = await source.load_newest_snapshot(state, first)
+    for round_number in range(snapshot_round, last + 1):
+        commit = (await source.read_record(round_number)).commit
+        if round_number > snapshot_round:
+            await source.replay_commits(state, [commit])
+        if round_number >= first:
+            yield commit
 
 
 def is_resampled(tensors: Tensors, initial: Tensors) -> bool:
@@ -61,7 +99,17 @@ def is_resampled(tensors: Tensors, initial: Tensors) -> bool:
         new, old = (np.sort(values.astype(np.float64), axis=None) for values in (array, initial[name]))
         if not np.square(new - old).sum() <= _MAX_QUANTILE_ERROR * old.var():
             return False
-    return bool(samples) and not _are_correlated(samples, initial)
+    # Two models that were trained by one recipe pass the test above too.
+    matrices = [array.reshape(len(array), -1) for name in samples for array in (tensors[name], initial[name])]
+    matrices = [matrix for matrix in matrices if min(matrix.shape) >= _MIN_MATRIX_SIDE]
+    return bool(matrices) and all(map(_is_untrained, matrices)) and not _are_correlated(samples, initial)
+
+
+def _is_untrained(matrix: Array) -> bool:
+    """Training adds singular values above those of independent values."""
+    block = matrix[:_MAX_MATRIX_SIDE, :_MAX_MATRIX_SIDE].astype(np.float64)
+    expected = block.std() * sum(map(math.sqrt, block.shape))
+    return bool(np.linalg.norm(block - block.mean(), 2) <= _MAX_SINGULAR_VALUE * expected)
 
 
 def _are_correlated(first: Tensors, second: Tensors) -> bool:
