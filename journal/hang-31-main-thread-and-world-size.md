@@ -17,6 +17,10 @@ From then on, their event loop runs that work itself.
 
 ## Still open
 
-A script that starts a process group if `WORLD_SIZE` exceeds 1 still crashes. Without the variable, scripts that take
-`data[rank::world_size]` would silently train on overlapping shards, which is worse. An expected failure in
-tests/pytorch/test_open_bugs.py shows it.
+A script that starts a process group if `WORLD_SIZE` exceeds 1 does not train. Without the variable, scripts that take
+`data[rank::world_size]` would silently train on overlapping shards. A process group of one rank would do the same to a
+`DistributedSampler`, and one of all workers would synchronize every step and hang at a restart.
+
+The launcher's first run of such a script now fails with that cause and the remedy, before round 0: see the last test in
+tests/pytorch/test_distributed.py. A script that sets `MASTER_ADDR` itself waits there for its peers until torch's timeout. An
+expected failure in tests/pytorch/test_open_bugs.py shows that the script does not start.

@@ -7,7 +7,7 @@ Activations are [channel, position, sample], so every loop vectorizes over the s
 import numpy as np
 
 from benchmarks.simulation.matmul import add_and_clamp, compile_function, copy_row, multiply, sum_row, transpose
-from pullpush.worker.torch.second_moment import get_averaging_interval
+from pullpush.worker.torch.second_moment import MAX_STEP_SIZE, get_averaging_interval
 
 LAYER = np.dtype(
     [
@@ -228,5 +228,9 @@ def train(network, inputs, labels, samples, adjustment, parameters, normalizatio
         else:
             _step_adamw(parameters, gradient, share, correction, rate, decay, moments, earlier_step_count + step + 1)
             if (first_step + step) % _AVERAGING_INTERVAL == 0:
+                step_number = earlier_step_count + step + 1
+                factor = np.float32((1 - 0.999**step_number) / (MAX_STEP_SIZE * (1 - 0.9**step_number)) ** 2)
                 for first, last in averaged_ranges:
-                    moments[1, first:last] = moments[1, first:last].mean()
+                    mean = np.float32(moments[1, first:last].mean())
+                    for j in range(first, last):
+                        moments[1, j] = max(mean, factor * moments[0, j] * moments[0, j])

@@ -4,7 +4,6 @@ import functools
 
 import numpy as np
 import pytest
-import torch
 from threadpoolctl import threadpool_limits
 
 from benchmarks.battery import SCENARIOS
@@ -13,7 +12,6 @@ from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import run_once
 from harness.sketch_fleet import Fleet
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.worker.torch.second_moment import average_second_moments
 
 SMALL_RUN = {"worker_count": 20, "round_count": 100, "local_steps": 100}
 LARGEST_SHARDS = {"task": "long-tail", "has_largest_shards": True}
@@ -137,19 +135,6 @@ def test_tensor_of_f_workers_has_weight():
 def test_backdoor_is_not_learned():
     success = run_simulation(attack="backdoor", strength=0.1)["backdoor_success"]
     assert success < run_simulation()["backdoor_success"] + 10
-
-
-@mark_known_issue("ACCURACY-15: with one second moment per tensor, a sparse embedding steps far beyond the rate")
-def test_step_of_an_embedding_row_is_bounded():
-    embedding = torch.nn.Embedding.from_pretrained(torch.zeros(10_000, 4), freeze=False)
-    optimizer = torch.optim.Adam(embedding.parameters(), lr=1.0)
-    for step_index in range(98):
-        optimizer.zero_grad()
-        embedding(torch.tensor(0)).sum().backward()
-        previous = embedding.weight.detach().clone()
-        optimizer.step()
-        average_second_moments(optimizer, {embedding.weight}, step_index)
-    assert (embedding.weight - previous).abs().max() < 3.2  # Adam's bound, (1 - beta1) / sqrt(1 - beta2)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="ACCURACY-5: exactly f + 1 holders can lose part of their weight")

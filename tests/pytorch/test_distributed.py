@@ -9,8 +9,10 @@ import pytest
 import torch
 from torch import nn
 
+from harness.torch_training import create_classifier, start_cluster
 from pullpush import Worker
 from pullpush.errors import ConfigError
+from pullpush.launcher.initial_model import write_initial_model
 
 RANK_SCRIPT = """
 import json, os, sys, torch
@@ -57,3 +59,13 @@ def test_torchrun_under_the_launcher_is_refused_without_a_process_group(monkeypa
     model = nn.Linear(2, 2)
     with pytest.raises(ConfigError, match="the 2 ranks of torchrun would all join as worker 0"):
         Worker(model, torch.optim.SGD(model.parameters()), "missing.toml")
+
+
+def test_script_that_starts_a_process_group_is_refused_with_the_cause_before_round_0(tmp_path, monkeypatch):
+    monkeypatch.delenv("MASTER_ADDR", raising=False)
+    command = [sys.executable, "-c", "import torch; torch.distributed.init_process_group('gloo')"]
+    with (
+        start_cluster(tmp_path, create_classifier(), worker_count=2, rounds=1, local_steps=1) as cluster,
+        pytest.raises(ConfigError, match="remove init_process_group"),
+    ):
+        write_initial_model(cluster.config, command, None)

@@ -22,3 +22,41 @@ def test_only_the_selected_tensors_get_one_second_moment(second_moment, expected
     average_second_moments(optimizer, select_averaged_parameters(model, second_moment), 0)
     moments = {name: optimizer.state[parameter]["exp_avg_sq"] for name, parameter in model.named_parameters()}
     assert [name for name, moment in moments.items() if moment.min() == moment.max()] == expected_names
+
+
+@pytest.mark.parametrize("create_optimizer", [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax])
+def test_other_adaptive_optimizers_keep_a_small_gradient_small(create_optimizer):
+    parameter = nn.Parameter(torch.zeros(2))
+    optimizer = create_optimizer([parameter])
+    for step_index in range(40):
+        previous = parameter.detach().clone()
+        parameter.grad = torch.tensor([1.0, 0.01])
+        optimizer.step()
+        average_second_moments(optimizer, {parameter}, step_index)
+    large_step, small_step = (previous - parameter.detach()).tolist()
+    assert 0 < small_step < 0.1 * large_step
+
+
+def test_centered_rmsprop_keeps_a_positive_variance():
+    parameter = nn.Parameter(torch.zeros(10))
+    optimizer = torch.optim.RMSprop([parameter], centered=True)
+    for step_index in range(300):
+        parameter.grad = torch.eye(10)[0]
+        optimizer.step()
+        average_second_moments(optimizer, {parameter}, step_index)
+    assert parameter.isfinite().all()
+
+
+@pytest.mark.parametrize("optimizer_class", [torch.optim.Adam, torch.optim.Adamax])
+@pytest.mark.parametrize("period", [1, 31])
+def test_step_of_an_embedding_row_is_bounded(optimizer_class, period):
+    """Adam's own bound is (1 - beta1) / sqrt(1 - beta2) for a single gradient."""
+    embedding = nn.Embedding.from_pretrained(torch.zeros(10_000, 4), freeze=False)
+    optimizer = optimizer_class(embedding.parameters(), lr=1.0)
+    for step_index in range(98):
+        optimizer.zero_grad()
+        embedding(torch.tensor(step_index % period)).sum().backward()
+        previous = embedding.weight.detach().clone()
+        optimizer.step()
+        average_second_moments(optimizer, {embedding.weight}, step_index)
+    assert (embedding.weight - previous).abs().max() < 3.2

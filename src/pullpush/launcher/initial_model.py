@@ -18,6 +18,11 @@ from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
 
+_PROCESS_GROUP_ADVICE = (
+    "it starts a torch.distributed process group, but WORLD_SIZE and RANK describe workers that train independently; "
+    "remove init_process_group and DistributedDataParallel, and keep selecting the shard by RANK and WORLD_SIZE"
+)
+
 
 def write_initial_model(
     config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
@@ -118,5 +123,8 @@ def _capture_model(
             problem = f"`{' '.join(command)}` {describe_exit(exit_code)} before it constructed a pullpush.Worker"
             if cause := process.read_config_error():
                 problem = f"{problem}: ConfigError: {cause}"
-            raise ConfigError(f"{problem}\n{process.read_log_tail()}".strip())
+            log_tail = process.read_log_tail()
+            if "env:// rendezvous" in log_tail:
+                problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
+            raise ConfigError(f"{problem}\n{log_tail}".strip())
         return load_model(path)

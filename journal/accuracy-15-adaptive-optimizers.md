@@ -1,0 +1,27 @@
+# ACCURACY-15: adaptive optimizers under skew, and rare embedding rows
+
+Found by a review of the code and by simulation.
+
+## Steps of 92 times the rate
+
+Replacing Adam's second moment by its tensor's mean left a rarely used row with a large first moment and a tiny divisor. The mean now
+has a floor per element, at which the step is 3 times the rate. AdamW on `mixture` (32 workers, 60 x 200, simulated, seed 0) scores 80.8
+and 83.1 with `"output"` and `"tensor"`, as before.
+
+## RMSprop, Adagrad and Adamax
+
+They kept the bias of adam.md. They now follow `second_moment` too. Final accuracy of a small MLP in a single-process simulation with 12
+workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses without skew on one. Adamax ran without the floor.
+
+| Optimizer | `"element"`, as before | `"output"` | `"tensor"` |
+|---|---|---|---|
+| RMSprop | 78.6 (80.0) | 80.2 (80.3) | 80.4 (80.0) |
+| Adagrad | 79.4 (81.5) | 81.9 (81.6) | 82.1 (81.5) |
+| Adamax | 77.7 (79.1) | 78.6 (79.1) | 78.3 (78.8) |
+
+tests/pytorch/test_second_moment.py shows both fixes.
+
+## Settings
+
+The damping of ACCURACY-1 lowers an `outer_rate` that is too high. `batch_norm = "local"` still loses up to 30 points under skew: it asks for
+plain BatchNorm, and that is plain BatchNorm's result. Adadelta, Adafactor and optimizers from other packages without `exp_avg_sq` are unchanged.
