@@ -3,6 +3,8 @@
 import asyncio
 import os
 import shutil
+import statistics
+import time
 from pathlib import Path
 
 import msgspec
@@ -130,6 +132,28 @@ def test_scrub_finds_damage_beneath_the_page_cache(store, monkeypatch, pattern):
     assert not cached_paths
     with pullpush.Client(store.directory) as client:
         assert list(client.verify()) == RECORDS
+
+
+def test_scrub_does_not_multiply_its_waits_for_a_busy_core(store, monkeypatch):
+    read_record = Store.read_record
+    idle_seconds = []
+
+    def read_record_late(self, round_number):
+        time.sleep(0.3)
+        return read_record(self, round_number)
+
+    async def record_sleep(seconds):
+        idle_seconds.append(seconds)
+
+    async def scrub():
+        chain = Chain(store, StoredPeers([Store(STORED_RUN)]))
+        await chain.load()
+        monkeypatch.setattr(Store, "read_record", read_record_late)
+        monkeypatch.setattr(asyncio, "sleep", record_sleep)
+        return await chain.source.scrub_rounds(chain.slicing, 6)
+
+    assert asyncio.run(scrub()) is None
+    assert len(idle_seconds) == 7 and 0 < statistics.median(idle_seconds) < 2
 
 
 def test_replicas_with_different_damaged_records_repair_each_other_and_an_empty_one(cluster):

@@ -20,6 +20,7 @@ from pullpush.storage.sources import Source, check_parent
 from pullpush.storage.store import Store
 
 _SCRUB_IDLE_FACTOR = 19  # Scrubbing takes a twentieth of the time.
+_MIN_DISK_BYTES_PER_SECOND = 200e6
 _REPAIR_IDLE_SECONDS = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -116,15 +117,20 @@ class RepairingSource(Source):
         return problem
 
     def _verify_round(self, slicing: Slicing, round_number: int) -> float:
-        """Returns the seconds that the reads took, which leaves out any wait for a busy event loop."""
-        started_at = time.monotonic()
+        """Returns the seconds of CPU and disk time that the reads took.
+
+        Time beyond what a slow disk needs counts as a wait for a core or the GIL, and is left out.
+        """
+        started_at, initial_cpu_seconds = time.monotonic(), time.thread_time()
+        byte_count = 0
         store = Store(self._store.directory, bypass_page_cache=True)
         commit = store.read_record(round_number).commit
         for index in slicing.indices if round_number else ():
-            store.read_aggregate(slicing, commit, index)
+            byte_count += len(store.read_aggregate(slicing, commit, index))
         for index in slicing.list_stored_parts(round_number):
-            store.read_snapshot_part(commit, index)
-        return time.monotonic() - started_at
+            byte_count += len(store.read_snapshot_part(commit, index))
+        max_seconds = time.thread_time() - initial_cpu_seconds + byte_count / _MIN_DISK_BYTES_PER_SECOND
+        return min(time.monotonic() - started_at, max_seconds)
 
     async def _repair_round(self, slicing: Slicing, round_number: int) -> None:
         commit = (await self.read_record(round_number)).commit
