@@ -41,7 +41,10 @@ to 6 and common means of up to 10 deviations. The constants were chosen on these
 | Before | 89.7 | 4 | 6 |
 | Now | 95.8 | 0 | 2, by 3.3 and 3.8 |
 
-Shards that are 30 deviations apart end at 49 to 52%, against 40% with plain BatchNorm. Training on pooled data is still better there.
+Of 45 further runs, which the search did not use, one ended more than 2 points below: 23% against 28%, at a constant rate of 0.2. Six harder
+runs on real servers ended at most 1.6 below, so no test shows such a shortfall. The built-in `cnn` (32 workers, 1,000 x 100, one seed) stays at 85.2.
+
+Three shards that are 30 deviations apart end at 49 to 52%, against 40% with plain BatchNorm. Training on pooled data is still better there.
 
 ## Failed attempts
 

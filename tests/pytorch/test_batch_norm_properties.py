@@ -163,7 +163,10 @@ def test_empty_batches_leave_the_buffers_unchanged(tmp_path):
     assert torch.equal(model[1].running_var, expected.running_var)
 
 
-@pytest.mark.parametrize("local_steps", [2, 10])
+@pytest.mark.parametrize(
+    "local_steps",
+    [2, 10, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="HANG-61: a round of one step cannot shrink"))],
+)
 def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
     model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
     step_counts = itertools.count(1)
