@@ -304,3 +304,16 @@ def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
     initial = load_model(next(tmp_path.glob("runs/*/initial.safetensors")))[0]["weight"]
     np.save(tmp_path / "checkpoint.npy", initial + 0.1 * initial[::-1])
     assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+
+
+def test_unedited_script_resumes_with_other_rounding_and_without_its_first_worker(tmp_path):
+    prelude = 'import os\nassert os.environ["RANK"] != os.environ.get("BROKEN_RANK")\n'
+    value = 'float(os.environ.get("VALUE", 1))'
+    script = prelude + TRAINING_SCRIPT.format(value=value, failing_round='int(os.environ["FAIL_AT"])', exit_seconds=0)
+    (tmp_path / "train.py").write_text(script)
+    arguments = ["run", "--workers", 2, "--quorum", 1, *RUN_ARGUMENTS[3:]]
+    for variables in ({"FAIL_AT": "2"}, {"FAIL_AT": "2", "VALUE": "1.000001"}):
+        result = run_pullpush(*arguments, cwd=tmp_path, env=os.environ | variables, expected_code=2)
+        assert "the script is wrong" in result.stderr
+    result = run_pullpush(*arguments, cwd=tmp_path, env=os.environ | {"FAIL_AT": "0", "BROKEN_RANK": "0"})
+    assert "Resuming without comparing" in result.stderr

@@ -5,7 +5,6 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from pullpush.config import Config
@@ -13,7 +12,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import sync_directory
 from pullpush.inspection.console import print_message
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES
-from pullpush.launcher.local.model_similarity import is_checkpoint_of_run, is_resampled
+from pullpush.launcher.local.model_similarity import are_values_equal, is_checkpoint_of_run, is_resampled
 from pullpush.protocol.layout import Array
 from pullpush.storage.model_file import load_model
 
@@ -42,18 +41,27 @@ def restart_untrained_run(config: Config, write_initial_model: ModelWriter) -> N
     )
 
 
-def find_changed_tensors(config: Config, write_initial_model: ModelWriter) -> dict[str, Array]:
-    """Returns the tensors to which the script now gives other fixed initial values. Unseeded ones are left out."""
+def find_changed_tensors(config: Config, write_initial_model: ModelWriter, *, is_edited: bool) -> dict[str, Array]:
+    """Returns the tensors to which the script now gives other fixed initial values. Unseeded ones are left out.
+
+    The script runs as worker 0, whose failure alone must not stop a run. It raises ConfigError only if `is_edited`.
+    """
 
     def capture_differences() -> dict[str, Array]:
         with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
             tensors = load_model(_write_model_to(config, write_initial_model, directory))[0]
-        return {name: array for name, array in tensors.items() if not np.array_equal(array, stored.get(name, array))}
+        return {name: array for name, array in tensors.items() if not are_values_equal(array, stored.get(name, array))}
 
     stored = load_model(config.initial_model_path)[0]
-    first = capture_differences()
-    second = capture_differences() if first else {}
-    return {name: array for name, array in second.items() if name in first and np.array_equal(array, first[name])}
+    try:
+        first = capture_differences()
+        second = capture_differences() if first else {}
+    except ConfigError as error:
+        if is_edited:
+            raise ConfigError(f"{error}\nTo resume without this check, delete {config.initial_model_path}") from None
+        print_message(f"Resuming without comparing the script's initial model with round 0: {error}")
+        return {}
+    return {name: array for name, array in second.items() if name in first and are_values_equal(array, first[name])}
 
 
 def check_initial_values(config: Config, write_initial_model: ModelWriter, *, is_edited: bool) -> None:
@@ -61,7 +69,7 @@ def check_initial_values(config: Config, write_initial_model: ModelWriter, *, is
 
     Unless `is_edited`, another seed is accepted too, since a script may derive it from a job id or the date.
     """
-    if not (changed := find_changed_tensors(config, write_initial_model)):
+    if not (changed := find_changed_tensors(config, write_initial_model, is_edited=is_edited)):
         return
     if not is_edited and is_resampled(changed, load_model(config.initial_model_path)[0]):
         return

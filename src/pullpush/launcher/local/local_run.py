@@ -228,7 +228,7 @@ def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: Mod
     has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
     if _find_last_round(config) > 0:
         check_initial_values(config, write_initial_model, is_edited=bool(changed_paths))
-    elif changed_paths or has_failed or find_changed_tensors(config, write_initial_model):
+    elif changed_paths or has_failed or find_changed_tensors(config, write_initial_model, is_edited=False):
         restart_untrained_run(config, write_initial_model)
 
 

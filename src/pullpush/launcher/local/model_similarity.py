@@ -10,11 +10,13 @@ import numpy as np
 from pullpush.config import Config
 from pullpush.errors import IntegrityError
 from pullpush.launcher.local.local_cluster import list_replica_stores
-from pullpush.protocol.layout import Array, remove_compile_prefixes
+from pullpush.protocol.layout import Array, is_floating, remove_compile_prefixes
 from pullpush.protocol.records import Commit
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.model_state import ModelState, Slicing
 
+_MAX_ROUNDING_ERROR = 1e-3
+"""Relative to the norm. Another thread count or CPU changes the rounding of an initializer such as `orthogonal_`."""
 _MAX_CHECKPOINT_DISTANCE = 4.0
 """In units of a round's movement: its step plus its spread."""
 _MIN_SAMPLE_SIZE = 64
@@ -26,6 +28,15 @@ _MAX_SINGULAR_VALUE = 1.2
 """In units of the largest singular value that a matrix of independent values is expected to have."""
 
 Tensors = Mapping[str, Array]
+
+
+def are_values_equal(first: Array, second: Array) -> bool:
+    """Returns whether two tensors differ by no more than rounding errors."""
+    if np.array_equal(first, second):
+        return True
+    if first.shape != second.shape or not is_floating(first):
+        return False
+    return _compute_distance({"": first}, {"": second}) <= _MAX_ROUNDING_ERROR * _compute_norm([second])
 
 
 def is_checkpoint_of_run(config: Config, tensors: Tensors, *, is_edited: bool) -> bool:
