@@ -85,20 +85,27 @@ def test_command_in_a_process_group_of_its_own_ends_with_the_launcher(command, i
         wait_until(lambda: not any(map(is_alive, descendants)), 20)
 
 
-def test_daemon_ends_with_the_launcher(tmp_path):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_daemon_survives_a_restart_and_ends_with_the_launcher(tmp_path, is_killed):
     pid_path = tmp_path / "pid"
     command = ["setsid", "--fork", "sh", "-c", 'echo $$ > "$0"; exec sleep 60', str(pid_path)]
-    process = ManagedProcess("worker", command, None)
-    process.start()
-    process.wait()
-    wait_until(lambda: pid_path.exists() and pid_path.read_text().endswith("\n"))
-    daemon = psutil.Process(int(pid_path.read_text()))
-    try:
-        process.kill()
-        wait_until(lambda: not is_alive(daemon), 2)
-    finally:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            daemon.kill()
+    restart = "process.command = ['sleep', '60']; process.start(); print(flush=True); input(); process.kill()\n"
+    script = LAUNCHER.replace("stop_processes([process])\ninput()\n", restart)
+    arguments = [sys.executable, "-c", script, *command]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
+        launcher.stdout.readline()
+        wait_until(lambda: pid_path.exists() and pid_path.read_text().endswith("\n"))
+        daemon = psutil.Process(int(pid_path.read_text()))
+        # Until `setsid` has exited, the daemon is still in the process tree.
+        wait_until(lambda: daemon not in psutil.Process(launcher.pid).children(recursive=True))
+        os.write(launcher.stdin.fileno(), b"\n")
+        launcher.stdout.readline()
+        assert is_alive(daemon)
+        if is_killed:
+            launcher.kill()
+        else:
+            os.write(launcher.stdin.fileno(), b"\n")
+        wait_until(lambda: not is_alive(daemon), 20)
 
 
 def test_process_is_restarted_after_its_log_was_rotated(tmp_path):

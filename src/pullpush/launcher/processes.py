@@ -1,5 +1,6 @@
 """Child processes that can be restarted and that never outlive the process that started them."""
 
+import atexit
 import contextlib
 import errno
 import functools
@@ -9,7 +10,7 @@ import secrets
 import signal
 import subprocess
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX
@@ -24,7 +25,7 @@ _TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
 
 # Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
 # process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
-# $1 is the value of _TOKEN_VARIABLE.
+# $1 is the prefix of all tokens of this process.
 _GUARD_SCRIPT = """
 trap '' HUP INT TERM
 list_tree() { echo "$1 -$1"; for child in $(cat /proc/$1/task/*/children); do list_tree "$child"; done; }
@@ -53,16 +54,35 @@ def _list_process_tree(pid: int) -> list[int]:
     return pids
 
 
-def _kill_marked_processes(tokens: Collection[str]) -> None:
-    """Kills the processes whose _TOKEN_VARIABLE is one of `tokens`, on Linux. Repeats until none has forked."""
+@functools.cache
+def _get_token_prefix(launcher_pid: int) -> str:
+    """Returns the start of this process's tokens. Every process that has one is killed when this one exits."""
+    prefix = secrets.token_hex(16)
+
+    def kill_daemons() -> None:
+        if os.getpid() == launcher_pid:  # A fork inherits the exit handlers.
+            _kill_marked_processes(lambda _, token: token.startswith(prefix))
+
+    atexit.register(kill_daemons)
+    return prefix
+
+
+def _kill_orphans(tokens: Collection[str]) -> None:
+    """Spares a process in another session: a script detached it on purpose, and other workers may use it."""
+    if tokens:
+        _kill_marked_processes(lambda pid, token: token in tokens and os.getsid(pid) == os.getsid(0))
+
+
+def _kill_marked_processes(should_kill: Callable[[int, str], bool]) -> None:
+    """Kills processes by their pid and their _TOKEN_VARIABLE, on Linux. Repeats until none has forked."""
     killed_paths: set[Path] = set()
     killed_count = -1
-    while tokens and len(killed_paths) > killed_count:
+    while len(killed_paths) > killed_count:
         killed_count = len(killed_paths)
         for path in set(Path("/proc").glob("[0-9]*")) - killed_paths:
             with contextlib.suppress(OSError):
                 match = re.search(rf"{_TOKEN_VARIABLE}=(\w+)", (path / "environ").read_text("latin-1"))
-                if match and match[1] in tokens:
+                if match and should_kill(int(path.name), match[1]):
                     os.kill(int(path.name), signal.SIGKILL)
                     killed_paths.add(path)
 
@@ -133,9 +153,10 @@ class ManagedProcess:
             pid_reader, pid_writer = os.pipe()
             stack.callback(os.close, pid_reader)
             stack.callback(os.close, pid_writer)
-            token = self._token = secrets.token_hex(16)
+            prefix = _get_token_prefix(os.getpid())
+            token = self._token = prefix + secrets.token_hex(8)
             self._guard = subprocess.Popen(
-                ["/bin/sh", "-c", _GUARD_SCRIPT, "guard", token],
+                ["/bin/sh", "-c", _GUARD_SCRIPT, "guard", prefix],
                 stdin=_get_guard_pipe(),
                 stdout=pid_reader,
                 stderr=null,
@@ -179,7 +200,7 @@ class ManagedProcess:
 
     def kill(self) -> None:
         """Sends SIGKILL to the command and its descendants, and waits for the command."""
-        _kill_marked_processes(self._kill_tree())
+        _kill_orphans(self._kill_tree())
 
     def _kill_tree(self) -> set[str]:
         """Kills the process tree and the group. Returns the token of the orphans that may remain, if there is one."""
@@ -236,4 +257,4 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
     for process in processes:
         process.wait(max(0.0, deadline - time.monotonic()))
         tokens |= process._kill_tree()
-    _kill_marked_processes(tokens)  # One scan of /proc, since a scan for each process takes quadratic time.
+    _kill_orphans(tokens)  # One scan of /proc, since a scan for each process takes quadratic time.
