@@ -1,19 +1,16 @@
-# HANG-30: a second failure while an etcd member rejoins
+# HANG-30: a second failure while an etcd member rejoins (open)
 
 **Found** in the design of [etcd's membership](etcd-membership.md). A restarted member removes its id and joins as a learner. If one of the
-two remaining voters failed before the promotion, etcd had no quorum until that host returned, was replaced, or the operator acted.
+two remaining voters fails before the promotion, etcd has no quorum until that host returns, is replaced, or the operator acts.
 
-**Cause.** Members without a quorum started again only once every member and every replica answered.
+**An attempt that failed.** The surviving member founded a new cluster after 10 s, if a majority of the members answered, the silent voters were too few for a
+quorum, and a majority of the replicas were ready. That repaired the outage in its test. But a replaced host counts those majorities by its old lists, and
+forked a run ([LOSS-24](loss-24-automatic-reset.md)), so it was undone. Requiring files at the committed revision would stop that case, but not one in which the
+replacement was an edit by hand, or in which no round with the new revision has reached the stale side. It was not tried.
 
-**Fix.** A member that runs etcd does what `reset-etcd` does when all of these have held for 10 s: it has no quorum, a majority of the members answer, the silent voters
-are too few for a quorum, and a majority of the replicas are ready. The others join it. The new cluster is registered once a majority of the members vote in it,
-which is safe without the absent replica ([LOSS-1](loss-1-two-etcd-clusters.md)).
-
-| Rejected | Why |
+| Other option | Why not |
 |---|---|
 | Add the new id before removing the old one | The survivor is then one of three voters, which is no quorum either. |
 | Let the member vote from its disk | An old disk looks like a current one, and that replaced committed rounds. |
 
-**Cost.** The run pauses for about 15 s. If the rejoining host's replica has not caught up when the other host fails, the run still waits, since the failed host may hold later rounds.
-
-**Test.** `test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin`, in which the failed host also has a replica.
+**Test.** `test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin` is expected to fail.

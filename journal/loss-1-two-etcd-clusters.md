@@ -22,11 +22,12 @@ yields to the registered one if that regains its quorum.
 ## Why a majority is not enough
 
 Suppose replicas A and B store the new id, while C is cut off with the old members. B loses its disk, A goes down, and C returns.
-B now sees a ready peer that confirms the old cluster. So registration needs every replica, or else a majority of the listed members
-as voters of the new cluster. A witness needs such a majority too ([LOSS-21](loss-21-stale-witness.md)), so the old cluster cannot be one.
+B now sees a ready peer that confirms the old cluster. So registration needs every replica, or else every listed member as a
+voter of the new cluster, which leaves nobody to serve the old one.
 
 At first `resume` waived this condition. `resume` and `reset-etcd` beside hosts that were only cut off, and one lost disk, then still
-replaced rounds. The waiver is gone. `resume` alone never needed it, since it founds a cluster only with a majority of the members.
+replaced rounds. After `resume`, a majority of the members must now vote in the new cluster. A witness needs such a majority too
+([LOSS-21](loss-21-stale-witness.md)), so the old cluster cannot be one. `resume` alone always had that majority.
 
 ## What stays open
 
@@ -34,7 +35,7 @@ The two majorities need not share a machine if the operator has moved a member t
 then also return with the old cluster file. These two executions give B, C and the old members the same disks, files and messages:
 
 1. C and two etcd hosts are cut off for an hour. A goes down for good, and B restarts from its own disk. Nothing else has happened.
-2. During that hour the operator replaces one of the two etcd hosts and resets etcd, and A and B commit rounds. A goes down, and B restarts from an earlier image.
+2. During that hour the operator replaces one of the two etcd hosts, uses `reset-etcd` and `resume`, and A and B commit rounds. A goes down, and B restarts from an earlier image.
 
 In the first, B must count again if a restart during one host's outage is to need no operator. Only dropping the log as a witness would close the
 second, and every crash of a replica during a site's outage would then pause the run. The manual says to stop a host before replacing it.
@@ -45,7 +46,7 @@ it from the peers that prove it current.
 
 ## Cost
 
-After `reset-etcd` with a replica and most etcd members absent, the run waits until one of those hosts returns or is replaced, even after `resume`. `/commit` has a new
+After `reset-etcd` with both a replica and an etcd member absent, the run waits for one of them or for `resume`, and even then for most members. `/commit` has a new
 body. Every member asks the replicas for their statuses every 2 s.
 
 **Test.** `tests/cli/test_etcd_identity.py`. The test of the second execution above is expected to fail.

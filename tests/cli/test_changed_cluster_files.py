@@ -9,6 +9,7 @@ from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.launcher.deploy.preflight import run_checks
 from pullpush.launcher.etcd.command import get_peer_url
+from pullpush.launcher.topology import create_server_process
 from pullpush.protocol import routes
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS
 from pullpush.storage.store import Store
@@ -104,3 +105,18 @@ def test_old_disks_and_the_replaced_host_wait_for_the_replacement_that_holds_lat
         cluster.processes["replica-0"].kill()
         new_document.save(cluster.config.path)
         check_run_continues(cluster, head)
+
+
+def test_outdated_leader_leads_again_if_the_coordinator_with_the_newer_file_cannot(cluster):
+    for server in cluster.config.get_servers("coordinator"):
+        cluster.processes[server.name].kill()
+    old_run, new_run = (replace(cluster.config.run, revision=revision) for revision in (1, 2))
+    start_variant(cluster, save_variant(cluster, "old.toml", run=old_run), "coordinator-0")
+    save_variant(cluster, "cluster.toml", run=new_run)
+    assert commit_round(cluster) == 2
+    edited = save_variant(cluster, "edited.toml", run=replace(new_run, rounds=200))
+    cluster.processes["edited"] = create_server_process(edited, "coordinator-1", edited.resolve_path("edited.log"))
+    cluster.processes["edited"].start()
+    wait_for_message(cluster, "variant", "lower run.revision")
+    wait_for_leader(cluster, lambda status: status.leader == "coordinator-0" and status.head)
+    assert commit_round(cluster) == 3

@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import signal
+import time
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ from pullpush import Client
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.member import request_reset
+from pullpush.launcher.etcd.monitor import QUORUM_TIMEOUT_SECONDS
 from pullpush.protocol import routes
 from pullpush.protocol.messages import CommitRequest
 from pullpush.server.commit_log.etcd_keys import HEAD_ID_KEY, encode_base64
@@ -27,7 +29,9 @@ from tests.cli.test_etcd_member import (
     cluster,  # noqa: F401
     commit_round,
     read_head,
+    read_log,
     remove_disk,
+    wait_for_message,
 )
 from tests.cli.test_stale_servers import save_variant, start_variant
 
@@ -216,3 +220,28 @@ def test_member_that_skipped_a_swap_is_no_witness_by_itself(cluster):
     cluster.processes["variant"].kill()
     kill_roles(cluster, "aggregator")
     assert not is_empty_replica_ready(cluster)
+
+
+def test_replaced_member_and_one_with_the_old_cluster_file_found_no_second_cluster(cluster):
+    """The old etcd-0 still has itself in its member list. The paused servers are the other side of a partition."""
+    old_document = cluster.config.document
+    cluster.processes["etcd-0"].send_signal(signal.SIGSTOP)
+    ports = {"port": cluster._ports.allocate_port(), "peer_port": cluster._ports.allocate_port()}
+    servers = tuple(
+        msgspec.structs.replace(server, **ports) if server.name == "etcd-0" else server
+        for server in old_document.servers
+    )
+    run = msgspec.structs.replace(cluster.config.run, data_directory="new-data")
+    save_variant(cluster, "cluster.toml", servers=servers)
+    start_variant(cluster, save_variant(cluster, "new.toml", servers=servers, run=run), "etcd-0")
+    wait_for_message(cluster, "variant", "promoted to a voting member")
+    for name in ("variant", "etcd-2", "replica-2"):
+        cluster.processes[name].send_signal(signal.SIGSTOP)
+    cluster.processes["etcd-1"].kill()
+    old_document.save(cluster.config.path)
+    cluster.processes["etcd-1"].start()
+    cluster.processes["etcd-0"].send_signal(signal.SIGCONT)
+    wait_for_message(cluster, "etcd-1", "no answer from replica-2")
+    time.sleep(3 * QUORUM_TIMEOUT_SECONDS)
+    assert not any("starting a new etcd cluster" in read_log(cluster, name) for name in MEMBER_NAMES)
+    assert read_cluster_id(cluster, "etcd-0") is None

@@ -1,6 +1,5 @@
 """Real etcd members that lose, roll back or damage their disks while a run goes on."""
 
-import os
 import platform
 import shutil
 import signal
@@ -253,7 +252,6 @@ def test_reset_starts_a_cluster_without_an_absent_member_and_loses_no_round(clus
         request_reset(cluster.config, "etcd-0")
     head = read_head(cluster)
     old_id = get_member_ids(cluster)["etcd-2"]
-    os.kill(cluster.processes["etcd-2"].pid, signal.SIGSTOP)  # Its monitor would reset etcd before the operator.
     remove_disk(cluster, "etcd-0")
     remove_disk(cluster, "etcd-1")
     cluster.processes["etcd-0"].start()
@@ -261,8 +259,6 @@ def test_reset_starts_a_cluster_without_an_absent_member_and_loses_no_round(clus
     assert not cluster.config.get_data_directory("etcd-0").exists()
 
     run_pullpush("reset-etcd", cluster.config.path)
-    wait_until(lambda: EtcdGateway(cluster.config).is_voting(cluster.config.servers["etcd-0"]))
-    os.kill(cluster.processes["etcd-2"].pid, signal.SIGCONT)
     wait_for_message(cluster, "etcd-2", "promoted to a voting member")
     assert get_old_directory(cluster, "etcd-2").exists()
     check_run_continues(cluster, head)

@@ -151,7 +151,7 @@ class EtcdMember:
                 if not self._wait_for_election():
                     return self._prepare_reset()
                 self._directory.reset_path.unlink()
-                self._log_change("starting no new etcd cluster, since the other members have regained a quorum")
+                self._log_change("ignoring `pullpush reset-etcd`, since the other members have regained a quorum")
             if start := self._wait_for_peers(WaitingState(is_resumable)):
                 return start
 
@@ -241,7 +241,7 @@ class EtcdMember:
         self._move_directory_aside()
         self._directory.mark_provisional()
         self._directory.reset_path.unlink()
-        self._log_change("starting a new etcd cluster, which the other members join")
+        self._log_change("starting a new etcd cluster, as `pullpush reset-etcd` or `pullpush resume` requested")
         return _StartOptions(
             get_bootstrap_flags({self.spec.name: get_peer_url(self.spec)}, "new", secrets.token_hex(8))
         )

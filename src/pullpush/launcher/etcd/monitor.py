@@ -3,9 +3,7 @@
 import contextlib
 import subprocess
 import time
-from collections.abc import Mapping
 
-from pullpush import files
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.etcd.command import get_peer_url
@@ -13,7 +11,7 @@ from pullpush.launcher.etcd.damage import find_damage
 from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.eviction import find_unlisted_member
 from pullpush.launcher.etcd.gateway import EtcdGateway
-from pullpush.launcher.etcd.rendezvous import WaitingState, read_waiting_states
+from pullpush.launcher.etcd.rendezvous import read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
 from pullpush.logs import log_event
 from pullpush.protocol.log_id import LogId
@@ -56,8 +54,6 @@ class EtcdMonitor:
         self._started_at = time.monotonic()
         self._stalled_at: float | None = None
         """Since when there is no quorum although every member answers."""
-        self._majority_stalled_at: float | None = None
-        """Since when there is no quorum although a majority of the members answer."""
         self._has_voted = False
         self.is_disk_unusable = False
         """Whether etcd never voted, and it exited with an error or the quorum timeout passed."""
@@ -66,7 +62,7 @@ class EtcdMonitor:
         """Returns why etcd must be stopped, or None once it has exited."""
         while process.poll() is None:
             if self._directory.reset_path.exists():
-                return "a new etcd cluster was requested"
+                return "`pullpush reset-etcd` was run"
             with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
                 self._config = Config.load(self._config.path)
             is_voting = self._gateway.is_voting(self._member)
@@ -82,7 +78,7 @@ class EtcdMonitor:
 
     def _record_vote(self) -> None:
         self._has_voted = True
-        self._stalled_at = self._majority_stalled_at = None
+        self._stalled_at = None
         if self._directory.is_provisional:
             members = self._gateway.list_members(self._member)
             voter_count = len([member for member in members if not member.get("isLearner")])
@@ -115,7 +111,7 @@ class EtcdMonitor:
 
     def _find_stop_reason(self) -> str | None:
         if peer := find_quorum_peer(self._config, self._member, self._gateway):
-            self._stalled_at = self._majority_stalled_at = None
+            self._stalled_at = None
             if self._follow_quorum(peer) or self._gateway.is_voting(self._member):  # A voter obeys only the replicas.
                 return None
             return f"it is not in the cluster in which {peer.name} has a quorum"
@@ -146,10 +142,8 @@ class EtcdMonitor:
         now = time.monotonic()
         if len(states) < len(peers):
             self._stalled_at = None
-            self._reset_with_majority(states)
             is_starting = not self._has_voted and now < self._started_at + QUORUM_TIMEOUT_SECONDS
             return not is_starting and is_resumed(read_replica_view(self._config, self._member))
-        self._majority_stalled_at = None
         self._stalled_at = self._stalled_at or now
         is_timed_out = now > self._stalled_at + QUORUM_TIMEOUT_SECONDS
         waiting_count = len([state for state in states.values() if state is not None])
@@ -160,21 +154,3 @@ class EtcdMonitor:
             check_replicas_agree(view)
         self.is_disk_unusable = not self._has_voted and not is_majority_waiting
         return True
-
-    def _reset_with_majority(self, states: Mapping[str, WaitingState | None]) -> None:
-        """Requests a new cluster if a majority answer but stay without a quorum, as when a voter fails during a rejoin.
-
-        The members that run etcd take turns by name. The silent voters must be too few for a quorum of their own.
-        """
-        if len(states) + 1 < self._config.get_required_count("etcd"):
-            self._majority_stalled_at = None
-            return
-        self._majority_stalled_at = self._majority_stalled_at or time.monotonic()
-        turn = 1 + sum(name < self._member.name for name, state in states.items() if state is None)
-        if time.monotonic() < self._majority_stalled_at + turn * QUORUM_TIMEOUT_SECONDS:
-            return
-        answering_urls = set(map(get_peer_url, [self._member, *(self._config.servers[name] for name in states)]))
-        voters = [entry for entry in self._gateway.list_members(self._member) if not entry.get("isLearner")]
-        silent_count = sum(entry["peerURLs"][0] not in answering_urls for entry in voters)
-        if 2 * silent_count <= len(voters) and read_replica_view(self._config, self._member).has_majority():
-            files.write_durably(self._directory.reset_path, [])

@@ -160,12 +160,12 @@ class EtcdLog(CommitLog):
             for task in tasks:
                 task.cancel()
 
-    async def has_member_majority(self) -> bool:
+    async def has_members(self, *, is_majority_enough: bool) -> bool:
         entries = (await self._post("cluster/member/list", {}))["members"]
         voter_names = {entry.get("name") for entry in entries if not entry.get("isLearner")}
         config = self._transport.config
-        voter_count = sum(member.name in voter_names for member in config.get_servers("etcd"))
-        return voter_count >= config.get_required_count("etcd")
+        votes = [member.name in voter_names for member in config.get_servers("etcd")]
+        return sum(votes) >= config.get_required_count("etcd") if is_majority_enough else all(votes)
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:
         put = {"request_put": {"key": LOG_ID_KEY, "value": encode_log_id(log_id)}}

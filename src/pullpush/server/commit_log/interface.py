@@ -59,8 +59,8 @@ class CommitLog(ABC):
         """Returns the newest head on a majority of the listed etcd members, or None unless they have `log_id`."""
         return None
 
-    async def has_member_majority(self) -> bool:
-        """Returns whether most etcd members of the cluster file vote in this log, so that no other is a witness."""
+    async def has_members(self, *, is_majority_enough: bool) -> bool:
+        """Returns whether all etcd members of the cluster file, or most, vote in this log and so serve no other."""
         return True
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:

@@ -46,8 +46,9 @@ async def _check_all_present(log: CommitLog, view: ReplicaView) -> None:
     """An absent replica is harmless if too few members are left to make the log that it knows a witness."""
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
-    if (absent_names := view.list_absent()) and not await log.has_member_majority():
+    if (absent_names := view.list_absent()) and not await log.has_members(is_majority_enough=view.is_resumed):
+        members = "a majority of the members" if view.is_resumed else "every member"
         raise UnavailableError(
-            f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or a majority of the "
-            "members; start or replace the missing hosts"
+            f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or {members}; "
+            + ("start or replace the missing hosts" if view.is_resumed else view.describe_remedy())
         )

@@ -35,6 +35,8 @@ MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
 OUTDATED_FILE_SECONDS = 10.0
 """Time for the operator to copy the bundles to all hosts, without a change of leader."""
+YIELD_SECONDS = 3 * LEASE_SECONDS
+YIELD_INTERVAL_SECONDS = 600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -55,6 +57,7 @@ class Coordinator(Service):
         """The cluster file with which the last recovery failed, and why."""
         self._outdated_at = math.inf
         """Since when at least half of the answering replicas have a newer cluster file."""
+        self._yielded_at = -math.inf
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
@@ -102,11 +105,21 @@ class Coordinator(Service):
             problem = f"{config.path} no longer lists {self.name}"
         elif self._config_error and self._config_error[0] == config.document:
             problem = self._config_error[1]
-        elif time.monotonic() > self._outdated_at + OUTDATED_FILE_SECONDS:
-            problem = f"{config.path} has a lower run.revision than the replicas' files, so it may lack an address"
         self._watch.set_eligible(problem is None)
         if problem and self._watch.has_eligible_peer(must_answer=True):
             raise UnavailableError(problem)
+        self._yield_if_outdated()
+
+    def _yield_if_outdated(self) -> None:
+        """Raises UnavailableError for YIELD_SECONDS. This coordinator stays eligible, in case no other can lead."""
+        now = time.monotonic()
+        is_due = now > max(self._outdated_at + OUTDATED_FILE_SECONDS, self._yielded_at + YIELD_INTERVAL_SECONDS)
+        if is_due and self._is_elected and self._watch.has_eligible_peer(must_answer=True):
+            self._yielded_at = now
+        if now < self._yielded_at + YIELD_SECONDS:
+            raise UnavailableError(
+                f"{self.config.path} has a lower run.revision than the replicas' files, so it may lack an address"
+            )
 
     async def _run_campaigns(self) -> None:
         await self._instance_check.is_probed.wait()
