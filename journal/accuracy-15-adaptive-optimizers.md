@@ -8,9 +8,9 @@ Replacing Adam's second moment by its tensor's mean left a rarely used row with 
 has a floor per element, at which the step is 3 times the rate. AdamW on `mixture` (32 workers, 60 x 200, simulated, seed 0) scores 80.8
 and 83.1 with `"output"` and `"tensor"`, as before.
 
-## RMSprop, Adagrad and Adamax
+## RMSprop, Adagrad and Adamax (open)
 
-They kept the bias of adam.md. They now follow `second_moment` too. Final accuracy of a small MLP in a single-process simulation with 12
+They keep the bias of adam.md. Making them follow `second_moment` was tried. Final accuracy of a small MLP in a single-process simulation with 12
 workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses without skew on one. Adamax ran without the floor.
 
 | Optimizer | `"element"`, as before | `"output"` | `"tensor"` |
@@ -19,7 +19,8 @@ workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses witho
 | Adagrad | 79.4 (81.5) | 81.9 (81.6) | 82.1 (81.5) |
 | Adamax | 77.7 (79.1) | 78.6 (79.1) | 78.3 (78.8) |
 
-tests/pytorch/test_second_moment.py shows both fixes.
+It was undone, because it cost 9 to 11 points on IID bags of words (accuracy-21-rare-features.md). tests/pytorch/test_second_moment.py shows
+the fix of the steps, and has an expected failure for this.
 
 ## Settings
 

@@ -13,6 +13,6 @@ The worst losses are simulated on f832a16, unless a row says otherwise.
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm | 9.3 |
 | ACCURACY-13 | A class or a tensor on at most f workers | The whole class | 0% against 33%; the tensor has no weight |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs, in the test | 96% against 2% |
-| ACCURACY-15 | `batch_norm = "local"`; [the rest is fixed](accuracy-15-adaptive-optimizers.md) | 30 | None: the setting asks for plain BatchNorm |
+| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 | A small gradient takes a full step, in tests/pytorch/test_second_moment.py |
 
 The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 3, 23 and 24 were used to tune the current rule, and 25 and 26 to report it.

@@ -23,7 +23,7 @@ Each contribution now has a digest of the rate at the round's start, relative to
 and milestones, so most differences show in round 1. The leader tells a worker if at least half of the contributors, and more
 than f, contradict it. One claim suffices only if the quorum needs every worker. Commit 4564a81 announced the most frequent digest,
 with which a tie let one worker stop another. The worker raises ConfigError after two such rounds in a row, since one difference
-can be a matter of rounding. Different initial rates are accepted, because they may follow a worker's batch size.
+can be a matter of rounding. Only workers with the same initial rate are compared (hang-69-scaled-rates.md).
 
 tests/pytorch/test_schedule_agreement.py shows it. A `LambdaLR` with a slow decay is no longer refused as sized in steps if the
 script passes `scheduler_unit="round"`.

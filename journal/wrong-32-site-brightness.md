@@ -28,7 +28,7 @@ median over the channels, at its largest so far.
   needs the mean's gradient: without it such a run fell from 100% to 83%.
 
 In any run, the applied offsets are limited to a root mean square of 6, and a worker that has diverged gives the committed statistics
-no more weight.
+no weight for a while (accuracy-20-one-bad-batch.md).
 
 ## Result
 

@@ -3,12 +3,14 @@
 import copy
 import math
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 
 from harness.torch_training import run_workers, start_cluster, take_step
 from pullpush import Worker
+from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 
@@ -90,14 +92,18 @@ def test_restarted_worker_measures_its_offsets_on_enough_tiny_batches():
     assert channel_means.std() < 0.2
 
 
-def test_worker_that_has_diverged_normalizes_by_its_batches():
-    layer = nn.BatchNorm1d(2)
-    batch_norm = FleetBatchNorm(layer, local_steps=5)
-    batch_norm.begin_round(1, 0.1)
-    batch_norm.statistics.reset()
-    for round_number in (1, 2):
-        batch_norm.begin_round(round_number, 0.1 / round_number**4)
-        outputs = layer(100 * (round_number - 1) + torch.randn(1000, 2))
-        batch_norm.finish_round(1, outer_momentum=0)
-    batch_norm.close()
-    assert outputs.mean().abs() < 0.1
+@pytest.mark.parametrize(("divergence_count", "expected_rounds"), [(1, [1]), (2, [1, 2, 3, 4])])
+def test_worker_that_has_diverged_normalizes_by_its_batches_for_a_while(divergence_count, expected_rounds):
+    statistics = FleetStatistics([1], [1e-5], local_steps=1)
+    buffers = np.array([[0.0], [1.0]])
+    for _ in range(divergence_count):
+        statistics.begin_round(1, buffers, 0.1)
+        statistics.reset()
+    actual_rounds = []
+    for round_number in range(1, 10):
+        statistics.begin_round(round_number, buffers, 0.1 / round_number)
+        if statistics.compute_coefficients()[1, 0] == 0:
+            actual_rounds.append(round_number)
+        statistics.record(1, buffers, batch_counts=1)
+        statistics.finish_round(outer_momentum=0)
+    assert actual_rounds == expected_rounds

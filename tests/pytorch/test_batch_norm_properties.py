@@ -180,6 +180,22 @@ def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
     assert next(step_counts) == 4 * local_steps + 1
 
 
+def test_repeated_rounds_do_not_shorten_the_last_one(tmp_path):
+    """WRONG-64"""
+    model = create_resnet(0)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    round_numbers = []
+    with (
+        start_cluster(tmp_path, model, rounds=4, local_steps=10, algorithm=ALGORITHM) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        for loop_count, (images, labels) in enumerate(worker.iterate(create_batches(10))):
+            take_step(model, optimizer, (images * (math.nan if loop_count == 15 else 1), labels))
+            round_numbers.append(worker.round.number)
+    assert round_numbers.count(2) >= 20
+    assert round_numbers.count(4) == 10
+
+
 def test_moving_average_may_be_updated_before_the_step(tmp_path):
     model = nn.ModuleDict({"network": create_resnet(0), "average": create_resnet(0).requires_grad_(False)})
 

@@ -29,14 +29,14 @@ def create_sequence(optimizer, length):
         lambda optimizer, length: lambda position: 1 - position / length,
     ],
 )
-def test_digest_of_round_2_depends_on_the_length_but_not_on_the_initial_rate(create_scheduler):
+def test_digest_of_round_2_depends_on_the_length(create_scheduler):
     def compute_digest(rate, length):
         optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate, momentum=0.9)
         schedule = Schedule(optimizer, create_scheduler(optimizer, length), "round", rounds=100, local_steps=5)
         schedule.begin_round(1)
         return schedule.compute_digest()
 
-    assert compute_digest(0.1, 100) == compute_digest(0.37, 100) != compute_digest(0.1, 110)
+    assert compute_digest(0.1, 100) == compute_digest(0.1, 100) != compute_digest(0.1, 110)
 
 
 @pytest.mark.parametrize(
@@ -55,6 +55,17 @@ def test_digest_of_round_2_depends_on_the_length_but_not_on_the_initial_rate(cre
 def test_outvoted_workers(digests, worker_count, quorum, expected):
     config = SimpleNamespace(worker_count=worker_count, quorum=quorum, byzantine_count=worker_count // 10)
     assert find_outvoted_workers(dict(enumerate(map(str.strip, digests))), config) == expected
+
+
+def test_workers_with_other_initial_rates_and_one_floor_are_not_compared():
+    """HANG-69"""
+    digests = {}
+    for index, rate in enumerate([0.1, 0.1, 0.2, 0.2, 0.4]):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate)
+        schedule = Schedule(optimizer, schedulers.CosineAnnealingLR(optimizer, 10, eta_min=1e-3), "round", 10, 5)
+        schedule.begin_round(5)
+        digests[index] = schedule.compute_digest()
+    assert not find_outvoted_workers(digests, SimpleNamespace(worker_count=5, quorum=5, byzantine_count=0))
 
 
 def test_worker_whose_schedule_differs_from_the_majority_is_refused_after_two_rounds(tmp_path):

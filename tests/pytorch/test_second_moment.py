@@ -24,6 +24,7 @@ def test_only_the_selected_tensors_get_one_second_moment(second_moment, expected
     assert [name for name, moment in moments.items() if moment.min() == moment.max()] == expected_names
 
 
+@pytest.mark.xfail(strict=True, reason="ACCURACY-15: these optimizers scale up the gradient of an absent class")
 @pytest.mark.parametrize("create_optimizer", [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax])
 def test_other_adaptive_optimizers_keep_a_small_gradient_small(create_optimizer):
     parameter = nn.Parameter(torch.zeros(2))
@@ -37,22 +38,23 @@ def test_other_adaptive_optimizers_keep_a_small_gradient_small(create_optimizer)
     assert 0 < small_step < 0.1 * large_step
 
 
-def test_centered_rmsprop_keeps_a_positive_variance():
-    parameter = nn.Parameter(torch.zeros(10))
-    optimizer = torch.optim.RMSprop([parameter], centered=True)
-    for step_index in range(300):
-        parameter.grad = torch.eye(10)[0]
+@pytest.mark.parametrize("optimizer_class", [torch.optim.RMSprop, torch.optim.Adagrad, torch.optim.Adamax])
+def test_other_adaptive_optimizers_keep_the_full_step_of_a_rare_feature(optimizer_class):
+    """ACCURACY-21"""
+    weight = nn.Parameter(torch.zeros(3, 2))
+    optimizer = optimizer_class([weight])
+    for step_index in range(40):
+        weight.grad = torch.tensor([1.0, 0.01]).repeat(3, 1)
         optimizer.step()
-        average_second_moments(optimizer, {parameter}, step_index)
-    assert parameter.isfinite().all()
+        average_second_moments(optimizer, {weight}, step_index)
+    torch.testing.assert_close(weight[:, 1], weight[:, 0], rtol=1e-3, atol=0)
 
 
-@pytest.mark.parametrize("optimizer_class", [torch.optim.Adam, torch.optim.Adamax])
 @pytest.mark.parametrize("period", [1, 31])
-def test_step_of_an_embedding_row_is_bounded(optimizer_class, period):
+def test_step_of_an_embedding_row_is_bounded(period):
     """Adam's own bound is (1 - beta1) / sqrt(1 - beta2) for a single gradient."""
     embedding = nn.Embedding.from_pretrained(torch.zeros(10_000, 4), freeze=False)
-    optimizer = optimizer_class(embedding.parameters(), lr=1.0)
+    optimizer = torch.optim.Adam(embedding.parameters(), lr=1.0)
     for step_index in range(98):
         optimizer.zero_grad()
         embedding(torch.tensor(step_index % period)).sum().backward()

@@ -84,7 +84,9 @@ class FleetStatistics:
         # The largest so far, because training can shrink a mean without lowering the curvature along it.
         self._peak_own_means, self._peak_committed_means = np.zeros((2, len(self._epsilons)))
         self._has_centered_inputs = True
-        self._has_diverged = False
+        self._fallback_round_count = 0
+        self._fallback_end = 0
+        """The first round in which the committed statistics have weight again, after a divergence."""
         self._reset_measurements()
 
     @property
@@ -99,8 +101,13 @@ class FleetStatistics:
         return self.window > previous_window
 
     def reset(self) -> None:
-        """Call after local training diverged. The committed statistics, a possible cause, get no weight from now on."""
-        self._has_diverged = True
+        """Call after local training diverged. The committed statistics, a possible cause, get no weight for a while.
+
+        That is one round after a single bad batch, and four times as long whenever the divergence returns at once.
+        """
+        has_returned = self._round_number <= self._fallback_end
+        self._fallback_round_count = max(4 * self._fallback_round_count * has_returned, 1)
+        self._fallback_end = self._round_number + self._fallback_round_count
         self._reset_measurements()
 
     def _reset_measurements(self) -> None:
@@ -276,7 +283,7 @@ class FleetStatistics:
             self._rate_factor * self._get_step_fractions() * self._peak_own_means**2, MAX_MEAN_SENSITIVITY
         )
         np.maximum(weights, 1 - MAX_MEAN_SENSITIVITY / sensitivities, out=weights)
-        weights[self._is_initial | self._get_is_off_center() | self._has_diverged] = 1
+        weights[self._is_initial | self._get_is_off_center() | (self._round_number < self._fallback_end)] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
         return weights
 

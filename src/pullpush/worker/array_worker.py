@@ -104,6 +104,11 @@ class ArrayWorker:
         """The newest commit whose model hash this worker has checked."""
         return self._committed.commit
 
+    @property
+    def min_local_steps(self) -> int:
+        """The fewest steps that the servers accept in the open round."""
+        return min(self._min_local_steps, self._local_steps)
+
     def __enter__(self) -> Self:
         return self
 
@@ -163,7 +168,7 @@ class ArrayWorker:
         `learning_rate_sums` is the learning rate summed over the steps taken, for all parameters or by name. If local
         training diverged or `min_local_steps` was raised above `step_count`, it returns at once, and the next round
         starts from the committed model. Raises ConfigError if `schedule_digest`, of up to 16 characters, is not empty
-        and differs from that of most workers in two rounds in a row.
+        and differs in two rounds in a row from that of most workers with the same text before any colon.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
@@ -269,7 +274,7 @@ class ArrayWorker:
 
     def _is_step_minimum_outdated(self, header: ContributionHeader) -> bool:
         """Returns whether the servers refused a step count that `is_round_over` allows."""
-        is_allowed = min(self._min_local_steps, self._local_steps) <= header.steps < self.config.run.local_steps
+        is_allowed = self.min_local_steps <= header.steps < self.config.run.local_steps
         return is_allowed and self._uploader.refusal == "wrong-steps"
 
     def _check_schedule(self, announcement: Announcement) -> None:

@@ -9,12 +9,15 @@ from pullpush.config import Config
 def find_outvoted_workers(digests: Mapping[int, str], config: Config) -> set[int]:
     """Takes a round's `schedule_digest` by worker. Returns those that at least half of the voters contradict.
 
-    They must be more than f. One worker suffices only if the quorum needs all, so that it could stop the run anyway.
+    Only digests with the same text before any colon are compared.
+    The opponents must be more than f. One suffices only if the quorum needs all, so that it could stop the run anyway.
     """
     counts = Counter(filter(None, digests.values()))
+    group_counts = Counter(digest.rpartition(":")[0] for digest in counts.elements())
     min_opponent_count = max(config.byzantine_count + 1, 1 if config.quorum == config.worker_count else 2)
     return {
         worker
         for worker, digest in digests.items()
-        if digest and counts.total() - counts[digest] >= max(min_opponent_count, counts[digest])
+        if digest
+        and group_counts[digest.rpartition(":")[0]] - counts[digest] >= max(min_opponent_count, counts[digest])
     }

@@ -92,7 +92,6 @@ class Schedule:
             self._advance_scheduler(position)
         self._save_round_state(self._scheduler)
         self._record_rates()
-        # The initial rate may depend on a worker's batch size.
         group = self._optimizer.param_groups[0]
         self._round_factor = get_learning_rate(group) / float(group.get("initial_lr") or 1)
 
@@ -103,7 +102,9 @@ class Schedule:
         if self._description is None:
             run_length = self._rounds * self._get_round_length()
             self._description = describe_schedule(self._scheduler, run_length) if self._scheduler else []
-        return compute_digest([self._round_factor, *self._description])
+        # The initial rate may follow a worker's batch size, and a shared floor then changes the schedule's shape.
+        initial_rate = float(self._optimizer.param_groups[0].get("initial_lr", self._optimizer.param_groups[0]["lr"]))
+        return f"{compute_digest([initial_rate])[:6]}:{compute_digest([self._round_factor, *self._description])[:9]}"
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""

@@ -1,4 +1,4 @@
-"""Gives Adam and its relatives one second moment per tensor, as Adam-mini does (Zhang et al., 2024, arXiv:2406.16793).
+"""Gives Adam one second moment per tensor, as Adam-mini does (Zhang et al., 2024, arXiv:2406.16793).
 
 With one per element, Adam scales a small gradient up to a full step. The small gradients of the many workers that lack
 a class then outweigh the large gradients of the few that hold it. journal/adam.md has the measurements.
@@ -16,7 +16,6 @@ _MAX_ELEMENTWISE_FRACTION = 0.032
 """The part of a second moment that may come from an element's own gradients before it is averaged again."""
 MAX_STEP_SIZE = 3.0
 """In learning rates, about Adam's own bound. The mean alone would let a rarely used row take steps of 90."""
-_DEFAULT_DECAY = 0.999
 
 
 def get_averaging_interval(decay: float) -> int:
@@ -41,28 +40,17 @@ def select_averaged_parameters(model: nn.Module, second_moment: SecondMoment) ->
 def average_second_moments(optimizer: torch.optim.Optimizer, parameters: set[torch.Tensor], step_index: int) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round."""
     for group in optimizer.param_groups:
-        decay = group["alpha"] if isinstance(optimizer, torch.optim.RMSprop) else _DEFAULT_DECAY
-        if step_index % get_averaging_interval(float(group["betas"][1] if "betas" in group else decay)) != 0:
+        if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
             continue
         for parameter in parameters.intersection(group["params"]):
-            state = optimizer.state.get(parameter, {})
-            if "betas" in group:
-                _average_adam_state(state, *map(float, group["betas"][:2]))
-            elif isinstance(optimizer, torch.optim.RMSprop | torch.optim.Adagrad) and state:
-                second_moment = state["square_avg" if "square_avg" in state else "sum"]
-                squared_means = (
-                    state["grad_avg"].square() if "grad_avg" in state else 0
-                )  # Centered RMSprop subtracts it.
-                second_moment.fill_((second_moment - squared_means).mean()).add_(squared_means)
+            _average_state(optimizer.state.get(parameter, {}), *map(float, group["betas"][:2]))
 
 
-def _average_adam_state(state: dict[str, Any], first_decay: float, second_decay: float) -> None:
-    step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
-    for key in ("exp_avg_sq", "exp_inf"):
-        if (moment := state.get(key)) is None:
-            continue
-        is_square = key != "exp_inf"  # Adamax keeps a maximum of absolute values, with no bias.
-        moment.fill_(moment.mean() if is_square else moment.square().mean().sqrt())
-        if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == moment.shape:
-            floor = first_moment.abs() / (MAX_STEP_SIZE * (1 - first_decay**step_count))
-            moment.clamp_(min=floor.square_().mul_(1 - second_decay**step_count) if is_square else floor)
+def _average_state(state: dict[str, Any], first_decay: float, second_decay: float) -> None:
+    if (second_moment := state.get("exp_avg_sq")) is None:
+        return
+    second_moment.fill_(second_moment.mean())
+    if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == second_moment.shape:
+        step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
+        floor = first_moment / (MAX_STEP_SIZE * (1 - first_decay**step_count))
+        second_moment.clamp_(min=floor.square_().mul_(1 - second_decay**step_count))

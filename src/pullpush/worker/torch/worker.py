@@ -106,8 +106,8 @@ class Worker:
         self._has_begun = False
         self._is_stepping = False
         self._batch_step_count = 0
-        self._total_step_count = 0
-        """Of all rounds, including steps that were undone."""
+        self._excess_step_count = 0
+        """The steps that a warm start has undone, less those that rounds have lacked since."""
         self._stall_detector = StallDetector(optimizer, self.index)
         self._write_back_detector = WriteBackDetector(optimizer)
         self._hooks = [
@@ -168,7 +168,6 @@ class Worker:
                 self._check_bypass(self._bypass_detector)
             self._correction.apply_step()
             average_second_moments(optimizer, self._averaged_parameters, self.step_count)
-            self._total_step_count += self.step_count < self.round.local_steps
             self.step_count += 1
             self._batch_step_count += 1
             self._write_back_detector.record_weights()
@@ -212,9 +211,7 @@ class Worker:
         elif not _are_finite(self._model.parameters()):
             # The loop skips every step from here on. The servers refuse this update, which resets the worker.
             self.step_count = self.round.local_steps
-        if self._has_used_step_budget(self.round):
-            self.step_count = max(self.step_count, self.round.local_steps)
-        if self.array_worker.is_round_over(self.step_count):
+        if self.array_worker.is_round_over(self.step_count) or self._has_used_step_budget(self.round):
             self._finish_round(self.round)
             self._begin_round()
         else:
@@ -227,7 +224,9 @@ class Worker:
         """Undone steps count toward the last rounds, since a loop may stop after `rounds * local_steps` steps."""
         run = self.config.run
         later_round_count = run.rounds - current.schedule_round - 1
-        is_used = self._total_step_count + later_round_count >= run.rounds * run.local_steps
+        is_used = self.step_count + self._excess_step_count >= run.local_steps + later_round_count * (
+            run.local_steps - 1
+        )
         return is_used and self.step_count > 0 and current.number > 1
 
     def _needs_calibration_step(self) -> bool:
@@ -268,6 +267,8 @@ class Worker:
             self._bypass_detector = BypassDetector(self._model)
 
     def _undo_steps(self) -> None:
+        if self.round and self.round.number == 1:
+            self._excess_step_count += self.step_count
         restore_states(self._optimizer, self._round_start_state or self._initial_state)
         self._load_start()
 
@@ -280,10 +281,13 @@ class Worker:
         if self._on_round_end:
             self._on_round_end(self.array_worker)
             self._schedule.check_rates()
+        step_count = self.step_count
+        if self._has_used_step_budget(current):  # The undone steps make up for any that are below the minimum.
+            step_count = max(step_count, self.array_worker.min_local_steps)
+        missing_count = max(self.config.run.local_steps - self.step_count, 0)
+        self._excess_step_count = max(self._excess_step_count - missing_count, 0)
         rate_sums = self._correction.get_learning_rate_sums()
-        outcome = self.array_worker.finish_round(
-            self.step_count, rate_sums, schedule_digest=self._schedule.compute_digest()
-        )
+        outcome = self.array_worker.finish_round(step_count, rate_sums, schedule_digest=self._schedule.compute_digest())
         # No server checks the update of a worker that is late.
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
             restore_states(self._optimizer, self._initial_state)
