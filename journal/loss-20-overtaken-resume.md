@@ -15,4 +15,4 @@ whose rounds a decision gives up waits, and does not yet diverge, while the abse
 **Cost.** In this one case a stored decision is not final, and the rounds that it gave up return. None is lost.
 
 **Tests.** `test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the_others` and
-`test_resumption_without_a_round_yields_only_to_a_majority_with_later_rounds`.
+`test_resumption_without_a_round_yields_only_to_a_majority_that_did_not_hold_its_heads`.

@@ -385,7 +385,8 @@ def test_replica_keeps_a_single_round_that_resume_gave_up(tmp_path):
         assert {path: path.read_bytes() for path in kept} == kept
 
 
-def test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the_others(tmp_path):
+@pytest.mark.parametrize("emptied_name", [None, "replica-1", "replica-2"])
+def test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the_others(tmp_path, emptied_name):
     """replica-1 loses the decision with its disk, and goes on with replica-2, which never heard of it."""
     with FaultCluster(tmp_path, workers_per_site=1) as cluster, Client(cluster.config.path) as client:
         cluster.start_all()
@@ -398,7 +399,9 @@ def test_resume_that_is_left_on_one_replica_does_not_give_up_later_rounds_of_the
         cluster.start("replica-1", "replica-2", *cluster.get_names("coordinator", "worker"))
         cluster.wait_for_rounds(3)
         head = client.get_head()
-        cluster.start("replica-0")
+        if emptied_name:
+            cluster.remove_disk(emptied_name)
+        cluster.start(*cluster.get_names("replica"))
 
         def list_settled_statuses():
             statuses = list(client.get_replica_statuses().values())

@@ -84,15 +84,18 @@ def test_aggregator_drops_a_leader_from_before_the_resume_although_its_round_is_
     assert asyncio.run(send_orders()) == (True, False)
 
 
-def test_resumption_without_a_round_yields_only_to_a_majority_with_later_rounds(cluster):
+def test_resumption_without_a_round_yields_only_to_a_majority_that_did_not_hold_its_heads(cluster):
     resumption = Resumption(7, 2, 0, frozenset())
 
-    def create_view(*heads):
+    def create_view(*heads, holders=("replica-0", "replica-1")):
         statuses = {f"replica-{index}": ReplicaStatus(head, True, None, 0) for index, head in enumerate(heads)}
         statuses["replica-0"] = replace(statuses["replica-0"], resumption=resumption)
+        statuses |= {name: replace(statuses[name], held_generations=(7,)) for name in statuses.keys() & holders}
         return ReplicaView(cluster.config, statuses)
 
     assert create_view(RECORDS[2], RECORDS[4], RECORDS[5]).newest_head == RECORDS[5]
+    for heads in ((RECORDS[2], RECORDS[5], None), (RECORDS[2], None, RECORDS[5])):
+        assert create_view(*heads, holders=["replica-0"]).newest_head == RECORDS[5]
     assert create_view(RECORDS[2], RECORDS[5]).may_be_overtaken
     for heads in ((RECORDS[2], RECORDS[2], RECORDS[5]), (replace(RECORDS[3], generation=7), RECORDS[4], RECORDS[5])):
         view = create_view(*heads)

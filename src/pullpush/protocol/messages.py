@@ -217,7 +217,7 @@ class ReplicaStatus(Struct, frozen=True):
     """Whether `pullpush resume` named its head since it started."""
     resumption: Resumption = NO_RESUMPTION
     held_generations: tuple[int, ...] = ()
-    """Those of the resumptions for which it holds its head, and whose outcome it does not know."""
+    """Those of the resumptions for which it holds its head, or held it until it stored the decision."""
     revoked: frozenset[int] = frozenset()
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""

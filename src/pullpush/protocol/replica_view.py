@@ -65,23 +65,40 @@ def _get_resumption(status: ReplicaStatus, overtaken: Collection[int] = ()) -> R
     return Resumption(head.generation, head.round, head.generation, frozenset())
 
 
-def _is_overtaken(
-    config: Config, statuses: Mapping[str, ReplicaStatus], resumption: Resumption, absent_names: Collection[str] = ()
-) -> bool:
-    """Returns whether a majority hold rounds that `resumption` gives up, and no replica has one that follows it.
+def _has_held_head(status: ReplicaStatus, resumption: Resumption) -> bool:
+    """Returns whether a replica has kept the promise that it made for `resumption`. Earlier releases stored none."""
+    return resumption.generation in status.held_generations or (
+        resumption.superseded is None and status.resumption == resumption
+    )
 
-    One of that majority has then lost the decision with its disk, and the run may have committed rounds since.
-    `absent_names` count as holders of such rounds. See journal/loss-20-overtaken-resume.md.
+
+def _is_overtaken(
+    config: Config, statuses: Mapping[str, ReplicaStatus], resumption: Resumption, *, is_certain: bool = True
+) -> bool:
+    """Returns whether a majority may have committed rounds that `resumption` gives up, and no round follows it.
+
+    One of that majority has then lost its hold with its disk. Without `is_certain`, absent replicas count as part of
+    it. See journal/loss-20-overtaken-resume.md.
     """
     heads = {name: status.head for name, status in statuses.items() if status.head}
-    if any(head.generation == resumption.generation for head in heads.values()):
-        return False
     given_up = {name: head for name, head in heads.items() if resumption.gives_up(head)}
+    has_successor = any(head.generation == resumption.generation for head in heads.values())
+    if has_successor or all(statuses[name].is_diverged for name in given_up):
+        return False
     kept = [head for name, head in heads.items() if name not in given_up]
-    return bool(given_up) and all(
-        ReplicaSets.from_record(find_newest_record(records), config).has_majority([*given_up, *absent_names])
-        for records in (given_up.values(), kept or given_up.values())
+    replica_sets = ReplicaSets(
+        frozenset().union(
+            *(
+                ReplicaSets.from_record(find_newest_record(records), config).sets
+                for records in (given_up.values(), kept or given_up.values())
+            )
+        )
     )
+    loaded_names = {name for name, status in statuses.items() if status.is_loaded}
+    if is_certain and not replica_sets.names <= loaded_names:
+        return replica_sets.has_majority(given_up)
+    held_names = {name for name in loaded_names - given_up.keys() if _has_held_head(statuses[name], resumption)}
+    return replica_sets.has_majority(replica_sets.names - held_names)
 
 
 def _find_resumption(
@@ -178,7 +195,7 @@ class ReplicaView:
     @property
     def may_be_overtaken(self) -> bool:
         """Whether the absent replicas could show that `resumption` no longer counts."""
-        return _is_overtaken(self._config, self.statuses, self.resumption, self.list_absent())
+        return _is_overtaken(self._config, self.statuses, self.resumption, is_certain=False)
 
     @property
     def log_id(self) -> LogId:

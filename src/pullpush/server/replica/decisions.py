@@ -15,6 +15,8 @@ class _Content(msgspec.Struct, frozen=True):
     revoked: frozenset[int] = frozenset()
     resumption: Resumption = NO_RESUMPTION
     holds: frozenset[Resumption] = frozenset()
+    was_held: bool = False
+    """Whether `resumption` replaced its own hold. One that was copied to an empty or old disk did not."""
 
 
 class OperatorDecisions:
@@ -41,6 +43,12 @@ class OperatorDecisions:
         """The resumptions that may be final on another replica. This one stores no round that they would give up."""
         return self._content.holds
 
+    @property
+    def held_generations(self) -> tuple[int, ...]:
+        """Those of `holds`, and that of `resumption` if this replica held its head for it."""
+        held = (*self.holds, self.resumption) if self._content.was_held else self.holds
+        return tuple(resumption.generation for resumption in held)
+
     def is_new(self, revoked: Set[int], resumption: Resumption) -> bool:
         """Returns whether `merge_decisions` would change anything."""
         return self._merge_content(revoked, resumption) != self._content
@@ -51,7 +59,7 @@ class OperatorDecisions:
 
     def replace_resumption(self, resumption: Resumption) -> None:
         """Replaces an overtaken resumption durably."""
-        self._write_content(msgspec.structs.replace(self._content, resumption=resumption))
+        self._write_content(msgspec.structs.replace(self._content, resumption=resumption, was_held=False))
 
     def set_holds(self, holds: frozenset[Resumption]) -> None:
         """Replaces `holds` durably."""
@@ -62,7 +70,7 @@ class OperatorDecisions:
         if resumption.knows_generation(newest.generation):
             newest = resumption.add_superseded(newest.superseded or ())
         holds = frozenset(hold for hold in self.holds if not newest.knows_generation(hold.generation))
-        return _Content(self.revoked.union(revoked), newest, holds)
+        return _Content(self.revoked.union(revoked), newest, holds, newest.generation in self.held_generations)
 
     def _write_content(self, content: _Content) -> None:
         write_checked(self._path, [msgspec.json.encode(content)])

@@ -79,7 +79,7 @@ class Follower:
             is_diverged=self._is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
             resumption=self.decisions.resumption,
-            held_generations=tuple(hold.generation for hold in self.decisions.holds),
+            held_generations=self.decisions.held_generations,
             revoked=self.decisions.revoked,
             log_id=self._log_id,
             failure=self.failure,
