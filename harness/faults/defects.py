@@ -17,6 +17,7 @@ from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
 from pullpush.server.coordinator import attempt, leader, replica_watch
+from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
 from pullpush.storage import replica_source
@@ -69,7 +70,18 @@ def skip_parent_check(name):
             header = msgspec.structs.replace(header, parent_hash=self._state.announcement.head.model_hash)
         return check(self, worker, index, header, size)
 
+    add_report = Collector._add_report
+
+    def add_report_without_parent(self, aggregator, report):
+        parent_hash = self._term.run.head.commit.model_hash
+        receipts = [
+            msgspec.structs.replace(receipt, header=msgspec.structs.replace(receipt.header, parent_hash=parent_hash))
+            for receipt in report.receipts
+        ]
+        add_report(self, aggregator, msgspec.structs.replace(report, receipts=receipts))
+
     Admission._check_contribution = check_without_parent
+    Collector._add_report = add_report_without_parent
 
 
 def send_stale_parent(name):

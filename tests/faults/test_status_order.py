@@ -51,7 +51,7 @@ def test_leader_that_nothing_confirms_reports_no_head(tmp_path):
         coordinator = Coordinator(config, "coordinator-0")
         coordinator._is_elected = True
         status = replace(await coordinator._handle_status(None, None), head="old head")
-        leader = coordinator._leader = Mock(get_status=lambda: status)
+        leader = coordinator._leader = Mock(get_status=lambda: status, wait_for_exposed_head=AsyncMock())
         leader.term.config = config
         leader.term.source.read_view = AsyncMock(return_value=ReplicaView(config, {}))
         leader.term.log.is_leading = AsyncMock(side_effect=[is_leading])
