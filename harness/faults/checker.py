@@ -380,8 +380,12 @@ def _find_update_problem(evidence, stored, sent, found):
         return f"was sent for round {sent.round} with parent {sent.parent_hash}"
     if not evidence.config.min_local_steps <= sent.steps <= evidence.config.run.local_steps:
         return f"has {sent.steps} steps"
-    if parent and parent.probe and math.dist(sent.start_probe, parent.probe) > marks.AMPLITUDE:
-        return "did not start from the parent model"
+    if parent and parent.probe:
+        # A median includes a scaled update, whose offset is then scaled too. The probe's round count has no offset.
+        max_offset = marks.AMPLITUDE * (abs(sent.update_factor) if stored.samples else 1)
+        is_other_round = abs(sent.start_probe[0] - parent.probe[0]) > marks.AMPLITUDE
+        if is_other_round or math.dist(sent.start_probe, parent.probe) > max_offset:
+            return "did not start from the parent model"
     return None
 
 
