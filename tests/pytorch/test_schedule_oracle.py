@@ -134,6 +134,31 @@ def test_lowered_rate_that_a_restart_would_take_for_a_checkpoint_is_refused_in_r
         Schedule(optimizer, SCHEDULERS["step"](optimizer), unit, ROUNDS, LOCAL_STEPS).begin_round(0)
 
 
+def test_checkpoint_from_the_first_position_of_a_warm_up_is_no_assigned_rate():
+    """WRONG-65"""
+    optimizer = load_finished_optimizer(0.1 * 0.01)
+    scheduler = schedulers.LinearLR(optimizer, start_factor=0.01, total_iters=4)
+    Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS).begin_round(5)
+    assert get_options(optimizer)[0] == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize("is_stepped", [True, False])
+def test_checkpoint_from_inside_round_1_is_accepted_if_the_loop_steps_the_scheduler(is_stepped):
+    """HANG-70"""
+    optimizer = create_optimizer()
+    scheduler = schedulers.LinearLR(optimizer, start_factor=0.1, total_iters=15)
+    optimizer.param_groups[0]["lr"] = 0.01 + 0.09 * 10 / 15
+    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS)
+    schedule.begin_round(0)
+    assert get_options(optimizer)[0] == pytest.approx(0.01)
+    if is_stepped:
+        scheduler.step()
+        assert schedule.infer_unit()
+    else:
+        with pytest.raises(ConfigError, match="initial_lr"):
+            schedule.infer_unit()
+
+
 def test_optimizer_checkpoint_from_inside_round_1_starts_at_the_first_rate():
     optimizer = load_finished_optimizer(0.1 * 0.99**7)
     Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)

@@ -54,6 +54,8 @@ class Schedule:
         self._irregular_step_count = 0
         self._missing_call_count = 0
         self._round_state: Any = None
+        self._round_unit_error: ConfigError | None = None
+        """Raised if the unit turns out to be rounds. In steps, the rates are those of a checkpoint from round 1."""
         self._round_factor = 1.0
         self._description: list[float] | None = None
         self._options: list[dict[str, float]] = []
@@ -127,6 +129,8 @@ class Schedule:
             return False
         if self._unit is None:
             self._unit = "step" if call_count > 0 else "round"
+            if self._unit == "round" and self._round_unit_error:
+                raise self._round_unit_error
             assert self._scheduler is not None
             check_fit(self._scheduler, self._unit, self._rounds, self._local_steps)
             self._check_position()
@@ -169,17 +173,20 @@ class Schedule:
             rate * float(group.get("initial_lr", first)) / first if first else rate
             for group, rate, first in zip(groups, script_rates, first_rates, strict=True)
         ]
-        position = self._find_rates(scheduler, [script_rates, base_rates])
+        position = 0 if _are_close(base_rates, first_rates) else self._find_rates(scheduler, [script_rates, base_rates])
         if position is None:
             _assign_rates(self._optimizer, script_rates)
             for group, rate in zip(groups, base_rates, strict=True):
                 group["initial_lr"] = rate  # A later checkpoint is then a point of this schedule.
-        elif schedule_round == 0 and (self._unit != "step" or position > self._local_steps):
-            raise ConfigError(
+        elif schedule_round == 0:
+            error = ConfigError(
                 f"the optimizer starts at the learning rates {script_rates}, which a schedule from its initial_lr has "
                 f"at position {position:,}, so a restarted worker would take them for a checkpoint of this run; set "
                 'both group["lr"] and group["initial_lr"] to the intended rate before creating the scheduler'
             )
+            if self._unit == "round" or position > self._local_steps:
+                raise error
+            self._round_unit_error = error
 
     def _find_rates(self, scheduler: LRScheduler, candidates: list[list[float]]) -> int | None:
         """Returns the first position in the run at which the optimizer's rates equal one of `candidates`."""
