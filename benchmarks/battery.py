@@ -71,6 +71,13 @@ SUITES = {
         {"long-tail": SCENARIOS["long-tail"], "long-tail, plain loss": SCENARIOS["long-tail"] | _PLAIN_LOSS},
         *(_create_row("long-tail", attack, start_progress=0.3) for attack in _LATE_ATTACKS),
     ),
+    "constant-rate": _merge_rows(
+        *(
+            _create_row(task, attack, strength, is_rate_constant=True, round_count=60)
+            for task in ("mixture", "cnn")
+            for attack, strength in (("absent", None), ("last-round", 1.3), ("oscillate", 1.0))
+        )
+    ),
     "demo": _merge_rows(*(_create_row(task, attack) for task in _TASKS for attack in ("absent", *ATTACK_NAMES))),
     "large": {task: _create_scenario(256, 300, task=task) for task in _TASKS},
 }

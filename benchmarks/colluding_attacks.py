@@ -24,7 +24,7 @@ SHIFT_ATTACKS = (
     "ipm",
 )
 """Send the honest mean plus `strength` x the honest spread in some direction; docs/robustness.md describes each."""
-OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor", "oscillate")
+OTHER_ATTACKS = ("none", "absent", "min-max", "mimic", "buffers", "relabel", "backdoor", "oscillate", "last-round")
 TENSOR_ATTACKS = ("shrink-first-layer", "shrink-gains")
 """Send the attacker's own update, except in a few small tensors, at `strength` x its norm there."""
 ALL_ATTACKS = (*OTHER_ATTACKS, *TENSOR_ATTACKS, *SHIFT_ATTACKS, *ATTACK_NAMES)
@@ -169,6 +169,9 @@ class ColludingAttack(Attack):
             for direction in -np.diff(self._models, 2, axis=0):
                 norms = np.linalg.norm(uploads.updates[attackers], axis=1) * (options.strength or 1.0)
                 uploads.updates[attackers] = np.outer(norms, direction / np.linalg.norm(direction))
+        elif name == "last-round":
+            if simulation.round_number + 1 == simulation.scenario.round_count:
+                self._raise_first_logit(simulation, uploads)
         elif name == "absent":
             uploads.is_sealed[attackers] = False
         elif name == "mimic":
@@ -202,6 +205,16 @@ class ColludingAttack(Attack):
                 for worker in self.attackers:
                     uploads.updates[worker, values] = np.linalg.norm(uploads.updates[worker, values]) * direction
                     simulation.states[worker].correction[values] = 0
+
+    def _raise_first_logit(self, simulation: Simulation, uploads: Uploads) -> None:
+        """Sends the gradient of class 0's logit on the attackers' data, at `strength` x their median update's norm."""
+        inputs = np.concatenate([simulation.problem.shards[worker][0][:500] for worker in self.attackers])
+        module = simulation.network.load(simulation.model, simulation.statistics)
+        logits = module(torch.from_numpy(inputs))
+        gradients = torch.autograd.grad((logits[:, 0] - logits.mean(dim=1)).mean(), list(module.parameters()))
+        direction = simulation.network.flatten(gradients)
+        norm = (self._options.strength or 1.0) * np.median(np.linalg.norm(uploads.updates[self.attackers], axis=1))
+        uploads.updates[self.attackers] = norm / np.linalg.norm(direction) * direction
 
     def _select_imitated_worker(self, uploads: Uploads, honest: Floats) -> float:
         """Selects the honest worker with the largest moving average of deviations. Returns the honest spread."""

@@ -61,6 +61,8 @@ class Scenario:
     learning_rate: float | None = None
     """None takes the task's value, as does `weight_decay`."""
     weight_decay: float | None = None
+    is_rate_constant: bool = False
+    """Whether to keep the peak learning rate, in place of the tasks' schedule."""
     adjustment_strength: float = STRENGTH
     """Of the adjusted loss; 0 is plain cross-entropy."""
     has_stragglers: bool = True
@@ -175,4 +177,6 @@ def create_problem(scenario: Scenario) -> Problem:
 
 def get_learning_rate(scenario: Scenario, problem: Problem, round_number: int) -> float:
     """Returns the inner learning rate of a round, counted from 1."""
+    if scenario.is_rate_constant:
+        return problem.learning_rate
     return problem.learning_rate * Task.get_learning_rate_factor((round_number - 1) / scenario.round_count)

@@ -81,6 +81,20 @@ def test_attackers_with_the_largest_shards_cost_no_more_than_their_absence():
     assert measure_accuracy(attack="shift-constant", strength=0.1, **LARGEST_SHARDS) > expected - 2
 
 
+@mark_known_issue("ACCURACY-17: workers that resume without their stored corrections make the next commits worse")
+def test_workers_on_replaced_hosts_do_not_lower_the_accuracy():
+    options = {"round_count": 40, "class_group_count": 4, "adjustment_strength": 0.0, "is_rate_constant": True}
+    simulation = Simulation(Scenario(**SMALL_RUN | options), AlgorithmSettings())
+    accuracies = []
+    with threadpool_limits(1):
+        for round_number in range(36):
+            for state in simulation.states if round_number == 30 else ():
+                state.reset()
+            simulation.run_round()
+            accuracies.append(simulation.evaluate()["accuracy"])
+    assert min(accuracies[30:]) > accuracies[29] - 1
+
+
 @mark_known_issue("ACCURACY-9: attackers that alternate their direction keep their weight")
 def test_alternating_updates_lose_their_weight():
     fleet = Fleet(20)
@@ -137,9 +151,18 @@ def test_backdoor_is_not_learned():
     assert success < run_simulation()["backdoor_success"] + 10
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="ACCURACY-5: exactly f + 1 holders can lose part of their weight")
 def test_classes_of_f_plus_one_workers_are_learned_as_under_the_mean():
-    """Not strict, because the outcome at this limit of the rule varies with the rounding of the CPU."""
     scenario = SCENARIOS["classes of f + 1 workers"] | {"seed": 26}
     expected = run_simulation(rule="mean", **scenario)["worst_class_accuracy"]
     assert run_simulation(**scenario)["worst_class_accuracy"] > expected - 5
+
+
+def test_f_plus_one_workers_are_not_taken_for_opponents_late_in_a_run():
+    scenario = {"exclusive_holder_count": 3, "round_count": 300, "adjustment_strength": 0.0}
+    expected = run_simulation(rule="mean", **scenario)["worst_class_accuracy"]
+    assert run_simulation(**scenario)["worst_class_accuracy"] > expected - 15
+
+
+def test_attack_in_the_last_round_costs_at_most_two_points():
+    scenario = SCENARIOS["cnn"] | {"round_count": 60, "is_rate_constant": True}
+    assert measure_accuracy(attack="last-round", strength=1.3, **scenario) > measure_accuracy(**scenario) - 2

@@ -18,6 +18,18 @@ def test_mean_rule_weighs_by_shard_size_alone():
     np.testing.assert_allclose(result.weights[:, 0], sizes / 10)
 
 
+def test_group_that_shares_a_direction_in_one_round_loses_weight_in_that_round():
+    fleet = Fleet()
+    biases = 0.5 * fleet.draw_sketches(10).repeat(10, axis=0)  # Ten honest groups, which widen the sums' limits.
+    for _ in range(40):
+        fleet.compute_weights(fleet.draw_sketches() + biases)
+    sketches = fleet.draw_sketches() + biases
+    sketches[::10] = 1.3 * fleet.draw_sketches(1)
+    fractions = fleet.compute_weights(sketches).weight_fractions
+    assert fractions[::10].max() < 0.5
+    assert np.delete(fractions, slice(None, None, 10)).min() > 0.9
+
+
 def test_function_is_pure():
     fleet = Fleet()
     fleet.compute_weights(fleet.draw_sketches())

@@ -19,7 +19,7 @@ MIN_COSINE = 0.85
 UNRELATED_COSINE = 0.75
 MAX_BIAS_RATIO = 2.5
 """Of the largest member's projection to the smallest."""
-MAX_COMPONENT = 6.0
+MAX_COMPONENT = 12.0
 """Of a residual along a displacement of the model, in multiples of the median row's component."""
 
 

@@ -5,6 +5,7 @@ with the sum of the others on average, and a reversed one a negative cosine. See
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles
 from pullpush.algorithm.rules.filter_state import FilterState
@@ -27,10 +28,13 @@ _SUPPORT_FACTOR = 2.0
 _MIN_TRUST = 1e-3
 
 
-def filter_opposition(state: FilterState, inputs: RuleInputs, group_size: int) -> Doubles:
+def filter_opposition(
+    state: FilterState, inputs: RuleInputs, is_minority: NDArray[np.bool_], group_size: int
+) -> Doubles:
     """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `state`.
 
     `state.opposition_rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
+    A contribution with `is_minority` shares its bias with an honest worker, and loses nothing.
     """
     rows, workers, sketches = state.opposition_rows, inputs.workers, inputs.sketches
     directions = sketches / (np.linalg.norm(sketches, axis=1, keepdims=True) + 1e-100)
@@ -50,7 +54,7 @@ def filter_opposition(state: FilterState, inputs: RuleInputs, group_size: int) -
         # One of the group_size + 1 lowest is honest, so a minority that is larger than a group keeps its trust.
         support = _SUPPORT_FACTOR * min(ascending[group_size], 0)
         min_losses = np.interp((sums - support) / median, TRUST_RANGE, [1, 0])
-        min_losses[is_exempt] = 0
+        min_losses[is_exempt | is_minority] = 0
         max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
         rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
     trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)

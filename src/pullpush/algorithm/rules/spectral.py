@@ -4,6 +4,7 @@ The clipping limit is an order statistic of the round's norms, as in Adaptive Ro
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays
@@ -38,7 +39,7 @@ MIN_WEIGHT_FRACTION = 0.02
 
 
 class SpectralRule(AggregationRule):
-    """Bounds the bias that any f workers can add to the aggregate, over a few rounds and over hundreds."""
+    """Bounds the bias that any f workers can add to the aggregate, in one round, over a few and over hundreds."""
 
     caps_shard_weights = True
 
@@ -51,8 +52,8 @@ class SpectralRule(AggregationRule):
         trust = np.ones(len(inputs.workers))
         tensor_trust = np.ones_like(tensor_factors)
         if group_size := min(byzantine_count, minority_count):
-            trust, coverage = _compute_trust(inputs, clip_factors, filter_state, group_size)
-            ceiling = filter_opposition(filter_state, inputs, group_size)
+            trust, coverage, is_minority = _compute_trust(inputs, clip_factors, filter_state, group_size)
+            ceiling = filter_opposition(filter_state, inputs, is_minority, group_size)
             trust = np.minimum(trust, ceiling)
             sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
             sums = filter_state.tensor_sums
@@ -110,8 +111,8 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
 
 def _compute_trust(
     inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int
-) -> tuple[Doubles, Doubles]:
-    """Returns each contribution's trust and coverage, and adds this round to the workers' rows of `state`."""
+) -> tuple[Doubles, Doubles, NDArray[np.bool_]]:
+    """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`."""
     rows = state.worker_rows
     is_sealed = np.isin(np.arange(len(rows)), inputs.workers)
     ceiling: Doubles = np.minimum(1 - rows[is_sealed, -1] + TRUST_RECOVERY, 1)
@@ -129,17 +130,21 @@ def _compute_trust(
     is_tested = is_sealed & ~is_minority
     if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
         is_tested = is_sealed
+
+    def filter_rows(values: Floats, basis: Floats, is_long_sum: bool = False) -> None:
+        trust[is_tested[is_sealed]] *= filter_groups(
+            values, basis, is_tested, group_size, max_supported_ratio=max_supported_ratio, is_long_sum=is_long_sum
+        )
+
     for total in reversed(totals):
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= multiply_arrays(shares, deviations) / shares.sum()
         total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
-        trust[is_tested[is_sealed]] *= filter_groups(
-            total,
-            directions,
-            is_tested,
-            group_size,
-            max_supported_ratio=max_supported_ratio,
-            is_long_sum=total is totals[0],
-        )
+        filter_rows(total, directions, is_long_sum=total is totals[0])
+        if total is totals[-1]:
+            # The sums hardly see a bias that lasts one round or alternates. This leaves out the part that lasts.
+            changes = np.zeros_like(total)
+            changes[is_sealed] = trust[:, None] * (deviations - (1 - DEVIATION_SUM_DECAYS[-1]) * total[is_sealed])
+            filter_rows(changes, np.zeros_like(directions))
     rows[is_sealed, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
-    return np.minimum(trust, ceiling, out=trust), coverage
+    return np.minimum(trust, ceiling, out=trust), coverage, is_minority[is_sealed]
