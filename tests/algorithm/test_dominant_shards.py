@@ -16,11 +16,15 @@ SHARD_WEIGHTS = np.r_[0.3, np.full(39, 0.7 / 39)]
 CAPPED_FACTOR = pytest.approx(0.0753, abs=0.001)
 
 
-def compute_factors(biases, scales=1.0, trusts=1.0):
+def compute_factors(biases, scales=1.0, trusts=1.0, absent_round_count=0):
     """Takes worker 0's bias and trust and all updates' scale, by round. Returns worker 0's factor by round."""
     fleet = Fleet(40)
     direction = fleet.draw_sketches(1)[0]
     state = FilterState(EMPTY_RULE_STATE, 40)
+    for _ in range(absent_round_count):
+        update_exemptions(
+            state, SimpleNamespace(workers=np.arange(1, 40), sketches=fleet.draw_sketches(39)), np.ones(39)
+        )
     factors = []
     for bias, scale, trust in np.broadcast(biases, scales, trusts):
         sketches = fleet.draw_sketches()
@@ -43,6 +47,12 @@ def test_shard_whose_bias_grows_falls_to_the_cap_and_recovers_slowly():
     factors = compute_factors(np.repeat([0, 1, 0], [30, 10, 110]))
     assert factors[39] == CAPPED_FACTOR
     assert (factors[29], factors[80] < 0.5, factors[-1]) == (1, True, 1)
+
+
+def test_shard_that_joins_late_has_wider_limits_while_the_model_learns_its_data():
+    biases, trusts = np.repeat([0.35, 0], 20), np.repeat([0.2, 1], 20)
+    assert min(compute_factors(biases, trusts=trusts, absent_round_count=30)) == 1
+    assert compute_factors(np.ones(10), absent_round_count=30)[-1] == CAPPED_FACTOR
 
 
 def test_shard_that_the_other_filters_distrust_falls_to_the_cap():

@@ -29,12 +29,17 @@ RESTART_GROWTH = 4.0
 SETTLING_ROUND_COUNT = 12
 """Nothing is lost in this many rounds after the start, or after the median norm has jumped by RESTART_GROWTH, as in a
 warm restart of the learning rate."""
+RETURN_ALLOWANCE = 0.3
+RETURN_ROUND_COUNT = 20
+"""After a long absence, a worker's bias is large until the model has learned its data. Both ranges are then wider by
+RETURN_ALLOWANCE for this many rounds, and that fades over as many more."""
+_CREDIT_PER_ABSENT_ROUND = 4
 _AVERAGING_RATES = (0.3, 0.01)  # of the usual bias, while the run settles and later
 _NORM_AVERAGING_RATE = 0.2
 
 
 def _compute_bias_excesses(state: FilterState, workers: Indices, directions: Doubles, is_settling: bool) -> Doubles:
-    sums, usual_excesses = state.exemption_rows[:, :-2], state.exemption_rows[:, -2]
+    sums, usual_excesses = state.exemption_rows[:, :DIRECTION_SUM_SIZE], state.exemption_rows[:, -2]
     folded = directions.reshape(len(workers), -1, DIRECTION_SUM_SIZE).sum(axis=1)
     sums *= DIRECTION_SUM_DECAY
     sums[workers] += folded - folded.mean(axis=0)
@@ -44,6 +49,14 @@ def _compute_bias_excesses(state: FilterState, workers: Indices, directions: Dou
     rate = _AVERAGING_RATES[not is_settling]
     usual_excesses[workers] += rate * (np.minimum(excesses, MAX_USUAL_BIAS - 1) - usual_excesses[workers])
     return excesses - np.maximum(usual_excesses[workers], 0)
+
+
+def _compute_return_fractions(state: FilterState, workers: Indices) -> Doubles:
+    """Returns the part of RETURN_ALLOWANCE that each of `workers` has earned by its absence, and counts this round."""
+    credits = state.exemption_rows[:, -3]
+    is_sealed = np.isin(np.arange(len(credits)), workers)
+    credits[:] = np.clip(credits + np.where(is_sealed, -1, _CREDIT_PER_ABSENT_ROUND), 0, 2 * RETURN_ROUND_COUNT)
+    return np.minimum(credits[workers].astype(np.float64) / RETURN_ROUND_COUNT, 1)
 
 
 def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles) -> None:
@@ -62,9 +75,10 @@ def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles) ->
     state.norm_row[:] = average_norm, growth, settled_count
 
     excesses = _compute_bias_excesses(state, inputs.workers, directions, is_settling)
-    losses = np.interp(trust, TRUST_RANGE, [1, 0])
+    allowances = RETURN_ALLOWANCE * _compute_return_fractions(state, inputs.workers)
+    losses = np.interp(trust + allowances, TRUST_RANGE, [1, 0])
     if not is_settling:
-        losses = np.maximum(losses, np.interp(excesses, BIAS_EXCESS_RANGE, [0, 1]))
+        losses = np.maximum(losses, np.interp(excesses - allowances, BIAS_EXCESS_RANGE, [0, 1]))
         if min(growth, previous_growth) > DIVERGENCE_GROWTH:
             aggregate = state.previous_aggregate.astype(np.float64)
             cosines = multiply_arrays(directions, aggregate) / (np.linalg.norm(aggregate, axis=0) + 1e-100)

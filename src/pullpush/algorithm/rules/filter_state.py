@@ -47,7 +47,7 @@ class FilterState:
             (1, SKETCH_SIZE + 5),
             (worker_count, 2),
             (worker_count, tensor_count * TENSOR_SKETCH_SIZE),
-            (worker_count, DIRECTION_SUM_SIZE + 2),
+            (worker_count, DIRECTION_SUM_SIZE + 3),
             (1, 3),
         ]
         trailer = np.append(shapes, -len(shapes))
