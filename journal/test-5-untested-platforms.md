@@ -2,4 +2,7 @@
 
 **Found by** the review of f832a16. They are CUDA, any torch but 2.13, etcd 3.6 and 3.7, systemd and Slurm.
 
-**Open.** None was run for 0.2.0, nor were the lowest allowed dependencies.
+**Lowest dependencies.** `make test-lowest` showed servers that aborted under faults. uvloop 0.21 and 0.22 close a descriptor twice
+(uvloop issue 738), so 0.23 is now the lowest allowed release.
+
+**Open.** No GPU, etcd after 3.4, systemd or Slurm was available, so none was run.

@@ -34,6 +34,8 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
+MAX_FETCH_COUNT = 16
+"""Per aggregator. With a connection per slice, the handshakes can outlast their timeout at every retry."""
 MAX_INLINE_LAG = 8
 """A replica this many rounds behind catches up inside the leader's request; further behind, in the background."""
 
@@ -182,10 +184,14 @@ class Replica(Service):
             await self._follower.change_chain(lambda: self._follower.advance_chain(request.parent))
         slicing = self._chain.slicing
 
+        slots = {name: asyncio.Semaphore(MAX_FETCH_COUNT) for name in request.aggregators}
+
         async def fetch_candidate(index: int) -> Bytes:
             payload = np.empty(slicing.get_aggregate_size(index), np.uint8)
             path = routes.CANDIDATE.get_path(request.parent.round + 1, request.attempt, index)
-            await self.transport.fetch_into(request.aggregators[index], path, slicing.order_by_segment(index, payload))
+            name = request.aggregators[index]
+            async with slots[name]:
+                await self.transport.fetch_into(name, path, slicing.order_by_segment(index, payload))
             return payload
 
         payloads = await gather_all(map(fetch_candidate, slicing.indices))

@@ -1,0 +1,30 @@
+"""A model with many slices does not make a replica open a connection for each."""
+
+import numpy as np
+import psutil
+
+import pullpush
+from harness.clusters import start_array_cluster
+from pullpush.config import RunSettings
+
+SLICE_COUNT = 64
+
+
+def test_replica_fetches_many_slices_over_few_connections(tmp_path, monkeypatch):
+    """HANG-90"""
+    (tmp_path / "sitecustomize.py").write_text(
+        "from pullpush.server.coordinator import placement\n"
+        "placement.MIN_SLICE_VALUES = placement.MAX_SLICE_VALUES = 1024\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    tensors = {"weight": np.zeros(1024 * SLICE_COUNT, np.float32)}
+    with start_array_cluster(tmp_path / "run", tensors, RunSettings(rounds=1, local_steps=1)) as cluster:
+        with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
+            while worker.begin_round():
+                worker.finish_round(1, 1.0)
+        port = cluster.config.servers["aggregator-0"].port
+        connection_counts = [
+            sum(bool(connection.raddr) and connection.raddr.port == port for connection in process.net_connections())
+            for process in (psutil.Process(cluster.processes[f"replica-{index}"].pid) for index in range(3))
+        ]
+    assert 0 < max(connection_counts) <= SLICE_COUNT // 4
