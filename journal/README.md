@@ -60,14 +60,26 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-11: completeness of archives without an index](loss-11-unindexed-archives.md)
 - [LOSS-12: records and acknowledgements that outlived the log or a disk](loss-12-delayed-acknowledgements.md)
 - [LOSS-13: the scrub missed damage beneath cached files](loss-13-scrub-page-cache.md)
+- [LOSS-14: `verify` of a backup read the original's data disk](loss-14-external-data-directory.md)
+- [LOSS-20: a `resume` that was left on one replica gave up later rounds](loss-20-overtaken-resume.md)
+- [LOSS-21: an etcd member that skipped a swap was a stale witness](loss-21-stale-witness.md)
+- [LOSS-22: restored hosts forgot a replacement](loss-22-replacement-forgotten.md)
+- [LOSS-23: old disks went on from before the round that `resume` had kept](loss-23-rounds-before-resume.md)
+- [LOSS-24: an automatic reset of etcd forked the run](loss-24-automatic-reset.md)
+- [LOSS-25: an overtaken `resume` counted again after a second lost disk](loss-25-overtaken-resume-and-empty-disk.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
 - [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
 - [ACCURACY-4: reversed updates kept much of their weight](accuracy-4-reversed-updates.md)
 - [ACCURACY-5: the filter suppressed classes that only a minority holds](accuracy-5-exclusive-classes.md)
 - [ACCURACY-6: a tensor that one worker trains never changed](accuracy-6-tensor-of-one-worker.md)
+- [ACCURACY-15: adaptive optimizers under skew, and rare embedding rows](accuracy-15-adaptive-optimizers.md)
 - [ACCURACY-16: the outer gain ignored a dominant shard](accuracy-16-dominant-shard.md)
-- [ACCURACY-17: a restart near the end exports a worse model](accuracy-17-late-restart.md)
+- [ACCURACY-17: a restart near the end exported a worse model](accuracy-17-late-restart.md)
+- [ACCURACY-18: faulty workers in many small sites set the buffers](accuracy-18-small-sites.md)
+- [ACCURACY-19: the damping slowed a stable IID run](accuracy-19-damped-iid-run.md)
+- [ACCURACY-20: one non-finite batch turns the fleet's statistics off](accuracy-20-one-bad-batch.md)
+- [ACCURACY-21: Adagrad and RMSprop lose their steps for rare features](accuracy-21-rare-features.md)
 - [The open accuracy bugs](accuracy-open.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
@@ -98,14 +110,32 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-27: readers took a stale or foreign directory for the run](wrong-27-stale-directories.md)
 - [WRONG-28: a standby's outdated file revoked a worker](wrong-28-stale-file-revokes.md)
 - [WRONG-29: replaced replicas lost the timings](wrong-29-lost-timings.md)
-- [WRONG-30 (open): live replicas report damage as an outage](wrong-30-damage-as-outage.md)
+- [WRONG-30: live replicas reported damage as an outage](wrong-30-damage-as-outage.md)
 - [WRONG-31: new runs kept `_orig_mod`](wrong-31-compile-prefixes.md)
-- [WRONG-32: BatchNorm diverges when shards differ in brightness (open)](wrong-32-site-brightness.md)
+- [WRONG-32: BatchNorm diverges when the inputs are not centered](wrong-32-site-brightness.md)
 - [WRONG-33: a restarted BatchNorm run diverges](wrong-33-restarted-batch-norm.md)
 - [WRONG-34: a checkpoint from inside a round freezes the rate](wrong-34-scheduler-checkpoint.md)
 - [WRONG-35: a scheduler stepped every fifth step is accepted](wrong-35-missing-scheduler-calls.md)
 - [WRONG-36: a wrapped loader never reshuffles](wrong-36-wrapped-loader.md)
 - [WRONG-37: fleet BatchNorm fails with tiny batches and rounds](wrong-37-tiny-batches.md)
+- [WRONG-38: a late `wait` exported a failed run](wrong-38-late-wait.md)
+- [WRONG-39: `run` started anew while its data disk was not mounted](wrong-39-unmounted-data.md)
+- [WRONG-40: a healthy run on IID shards exited with code 8](wrong-40-converged-run-degraded.md)
+- [WRONG-41: a lowered rate is replaced by a checkpoint's initial rate](wrong-41-lowered-rate.md)
+- [WRONG-42: a raised quorum fell back at a change of leader](wrong-42-quorum-lost-at-failover.md)
+- [WRONG-43: `get_status` was one round behind `get_head`](wrong-43-status-behind-head.md)
+- [WRONG-44: `archive` omitted the timings on a slow link](wrong-44-slow-timings.md)
+- [WRONG-45: an edit of `[[workers]]` changed the sites in the summary](wrong-45-edited-sites.md)
+- [WRONG-46: `status` named a replica that had returned](wrong-46-returned-replica.md)
+- [WRONG-47: pauses keep `finish_by` from shortening the rounds](wrong-47-pauses-and-finish-by.md)
+- [WRONG-48: `--finish-by` misread some times](wrong-48-finish-by-parsing.md)
+- [WRONG-49: repeating `run` after its deadline exported a failed run](wrong-49-late-run.md)
+- [WRONG-60: a flipped bit in the commit log revoked another worker](wrong-60-damaged-revocation.md)
+- [WRONG-61: an exporter reported `no-leader` for the next night's run](wrong-61-exporter-across-runs.md)
+- [WRONG-62: the exporter reported `no-leader` while rounds committed](wrong-62-exporter-during-failover.md)
+- [WRONG-63: replaced pretrained weights were taken for another seed](wrong-63-replaced-weights.md)
+- [WRONG-64: repeated rounds shorten the last ones](wrong-64-repeated-rounds.md)
+- [WRONG-65: a checkpoint from a warm-up's first position is taken for an assigned rate](wrong-65-warm-up-checkpoint.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -113,10 +143,15 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-5: f workers set round 1's deadline to a day](security-5-first-deadline.md)
 - [SECURITY-6: workers can read keys that are not theirs](security-6-shared-keys.md)
 - [SECURITY-7: the upgrade forgot revocations](security-7-upgrade-revocations.md)
+- [SECURITY-8: `resume` undid a revocation](security-8-resume-forgets-revocation.md)
+- [SECURITY-9: `init --template` ignored servers of an earlier release](security-9-old-servers-up.md)
+- [SECURITY-10: a new server's keys reached the workers of its host](security-10-server-on-worker-host.md)
+- [SECURITY-11: edits of a cluster file lost its revocations](security-11-shifted-revocations.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
 - [HANG-4: a coordinator that could not lead kept the lease](hang-4-ineligible-coordinator.md)
+- [HANG-5: a failed run showed as paused after a change of leader](hang-5-failure-lost-at-failover.md)
 - [HANG-6: persistent NaN hung a run that had revoked workers](hang-6-divergence-after-revocation.md)
 - [HANG-7: etcd kept members that had left](hang-7-stale-etcd-members.md)
 - [HANG-8: under median, one cut link stopped the run](hang-8-median-cut-link.md)
@@ -150,18 +185,48 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-37: NaN stays in a wrapped optimizer](hang-37-wrapped-optimizer.md)
 - [HANG-38: skipping non-finite losses prevents the reset](hang-38-skipped-losses.md)
 - [HANG-40: a script that loads its own checkpoint cannot resume after an edit](hang-40-checkpoint-blocks-resumption.md)
+- [HANG-41: a loader wrapper that holds a configuration crashes](hang-41-wrapper-with-config.md)
+- [HANG-42: a scheduler with its own `step` and `get_lr` crashes](hang-42-custom-get-lr.md)
+- [HANG-43: a restarted worker with a custom sampler loads an epoch](hang-43-custom-sampler.md)
+- [HANG-50: a cancelled recovery went on](hang-50-cancelled-recovery.md)
+- [HANG-51: fixed timeouts restarted slow transfers for good](hang-51-transfer-timeouts.md)
+- [HANG-52: aggregators dropped slices that no worker sent again](hang-52-slices-of-another-generation.md)
+- [HANG-53: adding etcd to a running one-host run gave two leaders](hang-53-etcd-added-to-sqlite.md)
+- [HANG-54: a moving average of BatchNorm buffers is refused](hang-54-moving-average.md)
+- [HANG-55: a damaged initial model on the leader stopped a new run](hang-55-damaged-initial-model.md)
+- [HANG-56: `workers` never noticed a missed deadline](hang-56-overdue-after-revocation.md)
+- [HANG-57: the child of a killed wrapper survived, and blocked its restart](hang-57-orphaned-workers.md)
+- [HANG-58: a transient spawn failure ended the launcher](hang-58-spawn-failure.md)
+- [HANG-59: an argument that is not UTF-8 gave a traceback](hang-59-non-utf8-arguments.md)
+- [HANG-60: a failed `resume` left holds behind](hang-60-delayed-hold.md)
+- [HANG-61: a warm start needs more steps than the run has](hang-61-step-limit.md)
+- [HANG-62: a checkpoint from round 2 of a warm-up was refused](hang-62-warm-up-checkpoint.md)
+- [HANG-63: the comparison of a checkpoint prevented recovery from one replica](hang-63-checkpoint-blocks-recovery.md)
+- [HANG-64: an outdated leader yielded to a coordinator that could not lead](hang-64-outdated-leader.md)
+- [HANG-65: a stopped run was unreadable from another machine](hang-65-reader-on-another-machine.md)
+- [HANG-66: a failing worker 0 blocked the resumption](hang-66-broken-first-worker.md)
+- [HANG-67: another core count blocked the resumption](hang-67-rounding-blocks-resumption.md)
+- [HANG-68: a service that the workers share was killed too early](hang-68-shared-daemon.md)
+- [HANG-69: workers with scaled rates and one floor are refused](hang-69-scaled-rates.md)
+- [HANG-70: a worker that loads its checkpoint in round 1 is refused](hang-70-restart-in-round-1.md)
+- [HANG-80: on busy cores, damage stayed unrepaired for minutes](hang-80-slow-scrub.md)
+- [HANG-90: handshakes for many slices never finished on busy cores](hang-90-handshake-collapse.md)
 - [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
 - [OTHER-4: the documents contradict each other](other-4-contradictions.md)
 - [OTHER-5: smaller broken promises](other-5-minor-promises.md)
+- [OTHER-6: the next night got the deadline of the one that had just ended](other-6-next-night-deadline.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
-- [TEST-2: the fault harness avoids bugs](test-2-harness-gaps.md)
+- [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
 - [TEST-4: cluster and fault tests do not use the default settings](test-4-pinned-settings.md)
 - [TEST-5: platforms that were never run](test-5-untested-platforms.md)
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
+- [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)
+- [Leads on the round's path that needed no change](round-path-leads.md)
+- [Leads about the PyTorch worker](worker-leads.md)
 
 ## Attempts that are not in the product
 

@@ -8,8 +8,8 @@ the retry opened them again, so no attempt made progress.
 
 **Fix.** A replica fetches at most 16 slices from one aggregator at a time. The same reproduction then commits.
 
-**Open.** The leader still opens a connection for each slice's order, and that collapses in the same way with a third of a core for all
-processes. A window there delays jobs that workers and peers expect within 3 s, so it was not tried. This is the overload of
+**Open.** The leader still opens a connection for each slice's order, and that collapses in the same way beside two or more busy
+loops. A window there delays jobs that workers and peers expect within 3 s, so it was not tried. This is the overload of
 [HANG-20](hang-20-descriptors.md), and no test shows it, since it needs starved cores.
 
 **Cost.** None up to 16 slices for each aggregator, which is about 130 million parameters. Larger models were not measured.
