@@ -98,3 +98,10 @@ def test_directory_has_no_head_once_a_reader_has_seen_a_later_round(cluster, tmp
     cluster.stop()
     with pytest.raises(UnavailableError, match="may have later rounds"):
         read_head_round(original)
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-27: nothing in the old directory shows that a copy has taken over")
+def test_directory_has_no_head_once_servers_use_its_copy_at_the_same_address(run, tmp_path):
+    serve_directory(shutil.copytree(run, tmp_path / "copy"))
+    with pytest.raises(UnavailableError):
+        read_head_round(run)

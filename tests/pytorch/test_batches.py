@@ -136,3 +136,12 @@ def test_custom_sampler_in_fixed_order_skips_until_the_timeout(monkeypatch):
     assert take_values(loader, past_step_count=35, batch_count=1) == VALUES[150:160]
     monkeypatch.setattr("pullpush.worker.torch.batches._MAX_SKIP_SECONDS", 0)
     assert take_values(loader, past_step_count=35, batch_count=1) == VALUES[10:20]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-22: random augmentation makes a stream in fixed order look shuffled")
+def test_restarted_worker_does_not_replay_an_augmented_stream():
+    class AugmentedStream(IterableDataset):
+        def __iter__(self):
+            return (value + torch.rand(()).item() / 2 for value in VALUES)
+
+    assert list(map(int, take_values(DataLoader(AugmentedStream(), 10), 5, 1))) == VALUES[50:60]

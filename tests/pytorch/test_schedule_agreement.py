@@ -86,3 +86,14 @@ def test_worker_whose_schedule_differs_from_the_majority_is_refused_after_two_ro
         refusal, *others = run_workers(train_worker, 3)
     assert "schedule of worker 0 differs from that of other workers in round 2" in refusal
     assert others == ["accepted", "accepted"]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-12: only workers with the same initial rate are compared")
+def test_worker_with_another_initial_rate_and_another_length_is_outvoted():
+    digests = {}
+    for index, (rate, length) in enumerate([(0.1, 100), (0.1, 100), (0.2, 110)]):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate)
+        schedule = Schedule(optimizer, schedulers.CosineAnnealingLR(optimizer, length), "round", 100, 5)
+        schedule.begin_round(5)
+        digests[index] = schedule.compute_digest()
+    assert find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0)) == {2}

@@ -255,3 +255,10 @@ def test_option_that_on_round_end_assigns_is_refused_before_round_1_commits(tmp_
         for batch in worker.iterate(create_batches(0)):
             take_step(model, optimizer, batch)
     assert worker.array_worker.verified_commit.round == 0
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-41: a rate that the schedule has within round 1 passes as a checkpoint")
+def test_assigned_rate_that_the_first_round_passes_through_is_kept():
+    optimizer = load_finished_optimizer(0.1 * 0.99**7)
+    Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
+    assert get_options(optimizer)[0] == pytest.approx(0.1 * 0.99**7)
