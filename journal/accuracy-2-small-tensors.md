@@ -32,3 +32,8 @@ A weak attack that stays at the limit still costs about two points.
 
 `test_persistent_shift_of_a_small_tensor_loses_its_weight_in_that_tensor` and `test_attack_on_a_small_tensor_costs_little_more_than_absence`.
 On real processes, the tester's case now gives 85.3, against 85.4 without attackers.
+
+## A failed attempt at the weak attack
+
+At strength 0.6 on seeds 0 and 1, `TENSOR_SUM_FACTOR` of 1.0 gained 0.2 points and cost the honest run 0.45; 0.9 lost on both. A `VISIBLE_SHARE` of 0.3 changed nothing.
+The attack costs up to 2.9 points, of which the attackers' absence explains 1.0.

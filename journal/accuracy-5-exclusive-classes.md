@@ -21,3 +21,16 @@ On seed 26 it was 16 points behind `mean` after 150 rounds.
 
 The tests are `test_lasting_bias_of_more_than_f_workers_keeps_its_weight`, `test_attackers_that_change_the_bias_of_one_honest_holder_are_not_a_minority` and
 `test_classes_of_2f_workers_are_learned_as_under_the_mean`. On real processes, the tester's case now gives 74.0 against 73.2.
+
+## Exactly f + 1 holders
+
+Two more causes were found by switching off one step at a time. `MAX_COMPONENT` of 6 withdrew the exemption, because the model follows the holders; it is now 12. And late in a long run,
+the test for reversed updates took the holders for opponents; it now skips a minority.
+
+| Simulated worst class | Before | Fixed | `mean` |
+|---|--:|--:|--:|
+| Seed 26, 150 rounds | 47 | 60 | 61 |
+| 600 rounds, plain cross-entropy | 23 | 55 | 60 |
+
+Attackers that copy the only outlier of an otherwise IID fleet now cost one point more. The tests are `test_classes_of_f_plus_one_workers_are_learned_as_under_the_mean` and
+`test_f_plus_one_workers_are_not_taken_for_opponents_late_in_a_run`.

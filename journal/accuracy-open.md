@@ -1,18 +1,31 @@
 # The open accuracy bugs
 
-`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each. Only ACCURACY-8 has had an attempt since the testers listed them.
-The worst losses are simulated on f832a16, unless a row says otherwise.
+`benchmarks/tests/test_accuracy_promises.py` has an expected failure for each, except that ACCURACY-15's is in tests/pytorch/test_second_moment.py. The worst losses are simulated, on f832a16 unless a row says otherwise.
 
-| Id | Trigger | Worst measured loss, in points | In the test |
-|---|---|---|---|
-| ACCURACY-7 | Colluding shifts within the limits | 7.5 on `long-tail` with the current rule; 17, and one collapse to 29%, on the unreleased commit 4564a81 | 4.4 |
-| ACCURACY-8 | Attackers hold the largest shards | 75 with the current rule, if one has a fifth of the data and they start late ([attempts](accuracy-4-reversed-updates.md)) | 9.3 more than their absence |
-| ACCURACY-9 | Alternating updates, or an attack in the last round | 15 to 30 in the middle of a run, and 6.4 at its end | They keep all of their weight |
-| ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% | 18 |
-| ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6, in the test | 5.6 |
-| ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm | 9.3 |
-| ACCURACY-13 | A class or a tensor on at most f workers | The whole class | 0% against 33%; the tensor has no weight |
-| ACCURACY-14 | A backdoor | 96% of triggered inputs, in the test | 96% against 2% |
-| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 | A small gradient takes a full step, in tests/pytorch/test_second_moment.py |
+| Id | Trigger | Worst measured loss, in points |
+|---|---|---|
+| [ACCURACY-2](accuracy-2-small-tensors.md) | A weak attack on one small tensor | 2.9, with the current rule |
+| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 22 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
+| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 12 more than their absence, with the current rule |
+| [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; 3 at the end of one at a constant rate, with the current rule |
+| ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
+| ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
+| ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
+| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. With two classes per worker, the rule ends up to 8 behind `mean`. |
+| ACCURACY-14 | A backdoor | 96% of triggered inputs |
+| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
+| [ACCURACY-17](accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
 
-The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 3, 23 and 24 were used to tune the current rule, and 25 and 26 to report it.
+## Attempts that failed
+
+Each is a short search over settings and constants, in single simulations of that id's test. No new method was built.
+
+| Id | Default, and the target | Attempts |
+|---|---|---|
+| ACCURACY-10 | 64.6, against 82.7 | No drift decay: 58.4. A drift gain of 0.6 with a decay of 0.98: 58.1. A pull of 0.5: 62.8. A third of the rate with a momentum of 0.9: 62.6. |
+| ACCURACY-11 | 81.7, against 86.9 | A momentum of 0.5: 80.5. A drift gain of 0.6 with a decay of 0.98: 81.7. A pull of 0.7: 80.9. |
+| ACCURACY-12 | A fall of 9.0, against 3 | A warm-up of the outer rate over 30 rounds: 6.9. One of the momentum: 7.1. Neither was adopted, since both change every run. |
+| ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. |
+| ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. The rule `median`: 84%, at 19 points of accuracy. |
+
+The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to report it.

@@ -7,8 +7,9 @@ import pytest
 from threadpoolctl import threadpool_limits
 
 from benchmarks.battery import SCENARIOS
+from benchmarks.colluding_attacks import AttackOptions, ColludingAttack
 from benchmarks.simulation.cluster import Simulation
-from benchmarks.simulation.problem import Scenario
+from benchmarks.simulation.problem import Scenario, create_problem
 from benchmarks.sweep import run_once
 from harness.sketch_fleet import Fleet
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -64,9 +65,26 @@ def test_dominant_shard_that_reverses_its_updates_mid_run_does_not_destroy_the_m
     assert measure_accuracy(attack="flip-update", **options) > measure_accuracy(attack="absent", **options) - 25
 
 
+def test_largest_shards_that_copy_an_outlier_do_not_destroy_the_model_in_the_first_rounds():
+    scenario = Scenario(seed=32, **SCENARIOS["long-tail"])
+    options = AttackOptions(attack="shift-constant", strength=0.1, is_copying=True, has_largest_shards=True)
+    shard_sizes = create_problem(scenario).count_classes().sum(axis=1)
+    simulation = Simulation(scenario, AlgorithmSettings(), ColludingAttack(options, scenario.worker_count, shard_sizes))
+    with threadpool_limits(1):
+        for _ in range(40):
+            simulation.run_round()
+    assert simulation.evaluate()["accuracy"] > 58
+
+
 def test_honest_dominant_shard_keeps_its_weight():
     options = {"task": "long-tail", "seed": 9}
     assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
+
+
+@mark_known_issue("ACCURACY-2: an attack on a small tensor that stays at the limit costs more than two points")
+def test_weak_attack_on_a_small_tensor_costs_at_most_two_points():
+    scenario = SCENARIOS["wide-mlp"] | {"seed": 1}
+    assert measure_accuracy(attack="shrink-first-layer", strength=0.6, **scenario) > measure_accuracy(**scenario) - 2
 
 
 @mark_known_issue("ACCURACY-7: a colluding shift within the limits costs more than two points")

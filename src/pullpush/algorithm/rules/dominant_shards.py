@@ -92,3 +92,9 @@ def compute_exemption_factors(state: FilterState, inputs: RuleInputs, max_shard_
     cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
     factors: Doubles = 1 - state.exemption_rows[inputs.workers, -1] * np.maximum(1 - cap / inputs.shard_weights, 0)
     return factors
+
+
+def compute_capped_fraction(inputs: RuleInputs, group_size: int, max_shard_weight: float) -> float:
+    """Returns the fraction of the `group_size` largest nominal weights that the cap would leave."""
+    largest = np.sort(inputs.shard_weights)[-group_size:]
+    return float(np.minimum(largest, compute_weight_cap(inputs.shard_weights, max_shard_weight)).sum() / largest.sum())

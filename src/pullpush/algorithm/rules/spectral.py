@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays
-from pullpush.algorithm.rules.dominant_shards import compute_exemption_factors, update_exemptions
+from pullpush.algorithm.rules.dominant_shards import (
+    compute_capped_fraction,
+    compute_exemption_factors,
+    update_exemptions,
+)
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
@@ -34,6 +38,9 @@ MAX_SUPPORTED_RATIO = 1.05
 SUPPORT_WARMUP_ROUND_COUNT = 20
 """Divided by the round number, this is added to MAX_SUPPORTED_RATIO. A class that a warm start lacks gives its holders
 three times the usual bias, until the model has learned it."""
+SUPPORT_WARMUP_RANGE = (0.6, 0.9)
+"""The capped fraction of the f largest weights at which none and all of that is added. With shards that are exempt from
+the cap, attackers could use it to destroy the model in the first rounds."""
 MIN_WEIGHT_FRACTION = 0.02
 """Below this fraction of its nominal weight, a contribution gets no weight at all."""
 
@@ -49,17 +56,23 @@ class SpectralRule(AggregationRule):
         minority_count = (len(inputs.workers) - 1) // 2
         clip_factors, tensor_factors = _clip_norms(inputs.squared_norms, byzantine_count)
 
+        max_shard_weight = self.settings.max_shard_weight
         trust = np.ones(len(inputs.workers))
         tensor_trust = np.ones_like(tensor_factors)
         if group_size := min(byzantine_count, minority_count):
-            trust, coverage, is_minority = _compute_trust(inputs, clip_factors, filter_state, group_size)
+            capped_fraction = compute_capped_fraction(inputs, group_size, max_shard_weight)
+            warmup = float(np.interp(capped_fraction, SUPPORT_WARMUP_RANGE, [0, SUPPORT_WARMUP_ROUND_COUNT]))
+            max_supported_ratio = MAX_SUPPORTED_RATIO + warmup / (1 + filter_state.aggregate_count)
+            trust, coverage, is_minority = _compute_trust(
+                inputs, clip_factors, filter_state, group_size, max_supported_ratio
+            )
             ceiling = filter_opposition(filter_state, inputs, is_minority, group_size)
             trust = np.minimum(trust, ceiling)
             sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
             sums = filter_state.tensor_sums
             tensor_trust = filter_tensors(sums, inputs.workers, sketches, coverage, trust, group_size)
             update_exemptions(filter_state, inputs, trust)
-            trust *= compute_exemption_factors(filter_state, inputs, self.settings.max_shard_weight)
+            trust *= compute_exemption_factors(filter_state, inputs, max_shard_weight)
 
         weight_fractions = trust * clip_factors
         lowest = np.argsort(weight_fractions, kind="stable")[: np.clip(inputs.max_filtered_count, 0, minority_count)]
@@ -110,7 +123,7 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
 
 
 def _compute_trust(
-    inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int
+    inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int, max_supported_ratio: float
 ) -> tuple[Doubles, Doubles, NDArray[np.bool_]]:
     """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`."""
     rows = state.worker_rows
@@ -119,7 +132,6 @@ def _compute_trust(
     deviations, coverage = _compute_deviations(inputs.sketches * clip_factors[:, None], inputs.step_fractions, ceiling)
     displacements = state.get_displacements().astype(np.float64)
     directions = (displacements / (np.linalg.norm(displacements, axis=1, keepdims=True) + 1e-100)).astype(np.float32)
-    max_supported_ratio = MAX_SUPPORTED_RATIO + SUPPORT_WARMUP_ROUND_COUNT / (1 + state.aggregate_count)
     # Absent workers' sums decay too, so that attackers who never miss a round get no larger total.
     state.decay_deviation_sums()
     trust = np.ones(len(deviations))

@@ -1,0 +1,47 @@
+# ACCURACY-8: attackers with a dominant shard destroyed the model
+
+The tester of accuracy found it, and the battery's seed 26 showed the collapse. Figures are single simulations of `long-tail`, named by workers and seed.
+
+## Cause
+
+Every limit of the filter assumes that f workers have about f / n of the weight. A shard with over 15% of the data is exempt from the cap, and from the test for reversed updates,
+because the others oppose an honest one too. The group filter left a reversing shard 40% of its weight, which was enough.
+
+## Fix
+
+`algorithm/rules/dominant_shards.py` makes the exemption conditional. The model follows an honest large shard, so the 7-round sum of its unit deviations is 0.8 to 1.15 times the median worker's,
+or a steady 1.3 to 1.5 with plain cross-entropy or AdamW. Under reversal it grows within five rounds. With 35% of the data the model diverges sooner than that, so there is a second trigger for that case.
+
+| `flip-update` from 30% of the run | Largest shard | Before | Fixed | The attackers leave instead |
+|---|--:|--:|--:|--:|
+| 60, 26 | 21% | 14.0 | 81.3 | 87.3 |
+| 60, 3 | 35% | Diverged | 67.0 | 69.1 |
+| 20, 3 | 67% | Diverged | 52.9 | 57.1 |
+| 20, 9 | 36% | 1.8 | 58.8 | 70.8 |
+
+On real processes, with 20 workers of which one has 30% of the weight, the attack left 70.4 before and 80.3 after, against 80.0 without it.
+Unused seeds 32 and 34 lose 4.8 and 11.0 more than absence, so **P5 is still missed**: the model needs long to recover from the rounds before the cap.
+
+## Failed attempts
+
+A capped honest shard is then filtered like any class on one worker, and may never recover. So each trigger had to be specific.
+
+| Attempt | Why it failed |
+|---|---|
+| Capping every shard | Stops every collapse, and costs an honest 35% shard 14 points. |
+| The growth of the median norm alone | A warm-up or a warm restart of the learning rate cost honest runs up to 16 points. |
+| Counting clipping as distrust | An honest shard that returned after 40 rounds lost 14 points. |
+| A fixed limit on the bias, or a trust limit of 0.5 | Cost seed 4 at 20 workers 4 to 8 points with AdamW or plain cross-entropy. |
+
+## Cost
+
+Honest runs with a dominant shard mostly change by under 0.5 points. The worst were 1.4 with AdamW, and 2.8 with plain cross-entropy and warm restarts. The rule's state grows by 1 KB per worker.
+
+## ACCURACY-22: an honest late joiner lost its weight
+
+The retester of training found this regression: a shard with 40% of the data joined at round 40, and the run ended at 77.4% against 82.0%. Its trust is low until the model has learned its classes, which triggered the cap.
+Both ranges are now wider after an absence, and the case gives 82.0% against 82.4%. An attacker can earn those wider limits by staying away for ten rounds; what that gains was not measured.
+
+## Tests
+
+tests/algorithm/test_dominant_shards.py and `test_dominant_shard_that_reverses_its_updates_mid_run_does_not_destroy_the_model`.
