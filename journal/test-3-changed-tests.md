@@ -37,3 +37,9 @@ The other changed files only gained tests.
 |---|---|---|
 | LOSS-3 | Needs two server hosts to commit while one lags, which the fix forbids. | Weaker: they checked the placement, but replaced no host. `test_replacing_the_first_of_two_hosts_...` now does, on real processes, and fails on f832a16. A file that already has two replicas on one of two hosts gets an error from `check`, and is not otherwise protected. |
 | HANG-4 | Needs the edited standby to be elected beside an eligible one, which the fix avoids. | Weaker: they let a transient `failed` pass, which ends `wait`, and had no failover. They now reject that state, which fails on f832a16, and kill the leader twice beside an edited standby. |
+
+## Changed by the second reader after a failure
+
+Seed 6302 of the long suite failed `check_quorum` under `median`, whose contributors had never been checked. A worker that scales its
+update by -1,000 is included there, so its offset is 1,000 times the usual one. The bound on the offset now scales with that factor, only under
+a coordinate-wise rule, and the probe's round count keeps the old bound. Nobody else has read this change yet.

@@ -54,6 +54,8 @@ class CommittedModel:
         try:
             self._replay_commits(commits, is_included)
         except IntegrityError as error:
+            if error is self._connection.error:  # The run left this history, so the download was not at fault.
+                raise
             _logger.warning("worker %d downloads the whole state again: %s", self._connection.index, error)
             self._consensus.reset()
             self._load_snapshot(self._thread.run(self._connection.join_run(current.id)))
