@@ -29,14 +29,20 @@ def create_samples(count, mean, seed):
     return mean + PROTOTYPES[labels] + torch.randn(count, FEATURE_COUNT, generator=generator), labels
 
 
-def measure_final_accuracy(directory, batch_norm, means, rounds=12, local_steps=40, batch_size=32):
+def create_sgd(parameters):
+    return torch.optim.SGD(parameters, 0.05, momentum=0.9, foreach=True)
+
+
+def measure_final_accuracy(
+    directory, batch_norm, means, rounds=12, local_steps=40, batch_size=32, create_optimizer=create_sgd
+):
     """Trains a worker for each of `means`, and evaluates on all of their distributions."""
     models = [create_mlp() for _ in means]
 
     def train_worker(index):
         model = models[index]
         inputs, labels = create_samples(rounds * local_steps * batch_size, means[index], seed=index + 1)
-        optimizer = torch.optim.SGD(model.parameters(), 0.05, momentum=0.9, foreach=True)
+        optimizer = create_optimizer(model.parameters())
 
         def get_factor(completed_rounds):
             return (1 + math.cos(math.pi * completed_rounds / rounds)) / 2
@@ -107,3 +113,51 @@ def test_worker_that_has_diverged_normalizes_by_its_batches_for_a_while(divergen
         statistics.record(1, buffers, batch_counts=1)
         statistics.finish_round(outer_momentum=0)
     assert actual_rounds == expected_rounds
+
+
+def test_small_last_batch_does_not_widen_the_window():
+    """ACCURACY-24"""
+    layer = nn.BatchNorm1d(4)
+    batch_norm = FleetBatchNorm(layer, local_steps=10)
+    for round_number in (1, 2):
+        batch_norm.begin_round(round_number, 0.1)
+        for step_count, batch in enumerate(torch.randn(9 * 32 + 2, 4).split(32), start=1):
+            layer(batch)
+            batch_norm.record_steps(step_count)
+        batch_norm.finish_round(10, outer_momentum=0)
+    batch_norm.close()
+    assert batch_norm.statistics.window == 2
+
+
+def test_adam_learns_one_class_per_worker_from_inputs_that_are_not_centered(tmp_path):
+    """ACCURACY-23"""
+    models = [create_mlp() for _ in range(4)]
+
+    def select_samples(count, classes, seed):
+        inputs, labels = create_samples(count, 2, seed)
+        is_selected = torch.isin(labels, torch.tensor(classes))
+        return inputs[is_selected], labels[is_selected]
+
+    def train_worker(index):
+        model = models[index]
+        inputs, labels = select_samples(20_000, [index], seed=index + 1)
+        optimizer = torch.optim.AdamW(model.parameters(), 0.002)
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 30)
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=index) as worker:
+            for batch in worker.iterate(list(zip(inputs.split(32), labels.split(32), strict=True))[:-1]):
+                take_step(model, optimizer, batch)
+
+    algorithm = AlgorithmSettings(rule="mean", upload_bits=32, download_bits=32)
+    options = {"rounds": 30, "local_steps": 40, "deadline_seconds": 600, "algorithm": algorithm}
+    with start_cluster(tmp_path, models[0], worker_count=4, **options) as cluster:
+        run_workers(train_worker, 4)
+    inputs, labels = select_samples(5000, [0, 1, 2, 3], seed=100)
+    with torch.no_grad():
+        assert (models[0].eval()(inputs).argmax(1) == labels).float().mean() > 0.9
+
+
+@pytest.mark.xfail(reason="WRONG-32: AdamW ends about 3 points below plain BatchNorm on inputs far from zero")
+def test_adam_on_inputs_that_are_far_from_zero(tmp_path):
+    options = {"means": (100, 100), "create_optimizer": lambda parameters: torch.optim.AdamW(parameters, 0.003)}
+    expected = measure_final_accuracy(tmp_path, "local", **options)
+    assert measure_final_accuracy(tmp_path, "fleet", **options) > expected - 0.02

@@ -262,3 +262,11 @@ def test_assigned_rate_that_the_first_round_passes_through_is_kept():
     optimizer = load_finished_optimizer(0.1 * 0.99**7)
     Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
     assert get_options(optimizer)[0] == pytest.approx(0.1 * 0.99**7)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="HANG-71: the rate could also be one that the script set")
+def test_checkpoint_from_round_1_of_a_warm_up_in_rounds_is_accepted():
+    optimizer = load_finished_optimizer(0.1 * 0.01)
+    scheduler = schedulers.LinearLR(optimizer, start_factor=0.01, total_iters=4)
+    Schedule(optimizer, scheduler, "round", ROUNDS, LOCAL_STEPS).begin_round(0)
+    assert get_options(optimizer)[0] == pytest.approx(0.001)

@@ -73,6 +73,8 @@ class FleetStatistics:
         """The number of steps over which statistics are averaged."""
         self.step_factors = np.full(len(channel_counts), np.inf)
         """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
+        self.has_adaptive_steps = False
+        """Whether the optimizer normalizes its steps. They then do not grow with the curvature, and need no limit."""
         self._local_steps = local_steps
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
@@ -289,7 +291,7 @@ class FleetStatistics:
 
     def _get_step_fractions(self) -> Doubles:
         """Returns the factor by which each channel's squared mean counts toward the limits."""
-        if self._has_centered_inputs:
+        if self._has_centered_inputs or self.has_adaptive_steps:
             return np.zeros(len(self._epsilons))
         peak_rate = max(self._peak_learning_rates.values(), default=0) or math.inf
         step_sizes: Doubles = peak_rate * self.step_factors[self._layer_indices]

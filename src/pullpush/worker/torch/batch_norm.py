@@ -54,6 +54,8 @@ class FleetBatchNorm:
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
         if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
             self.statistics.step_factors = self._compute_step_factors(self._optimizer)
+        elif self._optimizer:
+            self.statistics.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
         self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
         self._calibration_step_count = self.statistics.calibration_step_count
         self._prepare_steps(0)
@@ -121,7 +123,7 @@ class FleetBatchNorm:
         return factors
 
     def _widen_window(self) -> bool:
-        """Returns whether the last batches were too small for the window. Only `begin_round` may follow True."""
+        """Returns whether even the largest batches were too small for the window. Only `begin_round` may follow True."""
         if not self._normalizers:
             return False
         value_counts = _gather([[normalizer.value_count[:1]] for normalizer in self._normalizers])[0]

@@ -21,13 +21,13 @@ class Normalizer:
         self.coefficients = [self._zeros.clone() for _ in range(3)]
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
         self.value_count = self._zeros.clone()
-        """The values per channel in the last batch."""
+        """The values per channel in the largest batch so far."""
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
-        self.value_count.fill_(inputs.numel() // self.mean.numel())
+        self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
         if is_plain or inputs.device != self.mean.device:
