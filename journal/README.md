@@ -73,6 +73,8 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-4: reversed updates kept much of their weight](accuracy-4-reversed-updates.md)
 - [ACCURACY-5: the filter suppressed classes that only a minority holds](accuracy-5-exclusive-classes.md)
 - [ACCURACY-6: a tensor that one worker trains never changed](accuracy-6-tensor-of-one-worker.md)
+- [ACCURACY-7 and 9: colluding attackers](accuracy-7-collusion.md)
+- [ACCURACY-8: attackers with a dominant shard destroyed the model](accuracy-8-largest-shards.md)
 - [ACCURACY-15: adaptive optimizers under skew, and rare embedding rows](accuracy-15-adaptive-optimizers.md)
 - [ACCURACY-16: the outer gain ignored a dominant shard](accuracy-16-dominant-shard.md)
 - [ACCURACY-17: a restart near the end exported a worse model](accuracy-17-late-restart.md)
@@ -80,6 +82,8 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-19: the damping slowed a stable IID run](accuracy-19-damped-iid-run.md)
 - [ACCURACY-20: one non-finite batch turns the fleet's statistics off](accuracy-20-one-bad-batch.md)
 - [ACCURACY-21: Adagrad and RMSprop lose their steps for rare features](accuracy-21-rare-features.md)
+- [ACCURACY-23: the limits of WRONG-32 ruined Adam under label skew](accuracy-23-adam-limits.md)
+- [ACCURACY-24: a small last batch widened the window for good](accuracy-24-small-last-batch.md)
 - [The open accuracy bugs](accuracy-open.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
@@ -209,6 +213,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-68: a service that the workers share was killed too early](hang-68-shared-daemon.md)
 - [HANG-69: workers with scaled rates and one floor are refused](hang-69-scaled-rates.md)
 - [HANG-70: a worker that loads its checkpoint in round 1 is refused](hang-70-restart-in-round-1.md)
+- [HANG-71 (open): a checkpoint from round 1 of a warm-up in rounds is refused](hang-71-warm-up-in-rounds.md)
 - [HANG-80: on busy cores, damage stayed unrepaired for minutes](hang-80-slow-scrub.md)
 - [HANG-90: handshakes for many slices never finished on busy cores](hang-90-handshake-collapse.md)
 - [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
@@ -218,10 +223,12 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-4: the documents contradict each other](other-4-contradictions.md)
 - [OTHER-5: smaller broken promises](other-5-minor-promises.md)
 - [OTHER-6: the next night got the deadline of the one that had just ended](other-6-next-night-deadline.md)
+- [OTHER-20: a worker logged `resume` as a wrong download](other-20-resume-as-wrong-download.md)
+- [OTHER-21: a worker had less weight than its record says](other-21-unrecorded-tensor-weight.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
-- [TEST-4: cluster and fault tests do not use the default settings](test-4-pinned-settings.md)
+- [TEST-4: cluster and fault tests did not use the default settings](test-4-pinned-settings.md)
 - [TEST-5: platforms that were never run](test-5-untested-platforms.md)
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)

@@ -123,7 +123,7 @@ class FleetBatchNorm:
         return factors
 
     def _widen_window(self) -> bool:
-        """Returns whether even the largest batches were too small for the window. Only `begin_round` may follow True."""
+        """Returns whether the largest batch is too small for the window. Only `begin_round` may follow True."""
         if not self._normalizers:
             return False
         value_counts = _gather([[normalizer.value_count[:1]] for normalizer in self._normalizers])[0]
