@@ -145,3 +145,23 @@ def test_restarted_worker_does_not_replay_an_augmented_stream():
             return (value + torch.rand(()).item() / 2 for value in VALUES)
 
     assert list(map(int, take_values(DataLoader(AugmentedStream(), 10), 5, 1))) == VALUES[50:60]
+
+
+class LabeledStream(IterableDataset):
+    def __init__(self, values):
+        self.values = values
+
+    def __iter__(self):
+        return ({"image": torch.rand(3), "label": value, "mask": torch.ones(3)} for value in self.values)
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
+def test_labels_show_the_fixed_order_of_an_augmented_stream(options):
+    """WRONG-22"""
+    loader = DataLoader(LabeledStream(VALUES), 10, **options)
+    assert next(repeat_batches(loader, 0, 5))["label"].tolist() == VALUES[50:60]
+
+
+def test_stream_that_consumes_a_queue_is_not_skipped():
+    loader = DataLoader(LabeledStream(iter(VALUES)), 10)
+    assert next(repeat_batches(loader, 0, 15))["label"].tolist() == VALUES[20:30]

@@ -112,7 +112,17 @@ def _has_fixed_start(loader: Iterable[Batch], components: list[Any], first_epoch
     for epoch in (0, first_epoch):
         _set_epoch(components, epoch)
         first_batches.append(list(itertools.islice(loader, 1)))
-    return bool(first_batches[0]) and _are_equal(*first_batches)
+    return bool(first_batches[0]) and (_are_equal(*first_batches) or _have_equal_labels(*first_batches))
+
+
+def _have_equal_labels(first: Any, second: Any) -> bool:
+    """Returns whether two batches share an array that varies over the samples, as labels do under augmentation."""
+    if isinstance(first, Mapping) and isinstance(second, Mapping):
+        return any(map(_have_equal_labels, first.values(), second.values()))
+    if isinstance(first, list | tuple) and isinstance(second, list | tuple):
+        return any(map(_have_equal_labels, first, second))
+    is_batched = isinstance(first, torch.Tensor | np.ndarray) and first.ndim > 0
+    return is_batched and _are_equal(first, second) and not _are_equal(first[1:], first[:-1])
 
 
 def _are_equal(first: Any, second: Any) -> bool:
