@@ -7,10 +7,10 @@ replacement was refused as a duplicate, and `run` exited with 2. A daemon that a
 
 **Fix.** Each start gets a random `PULLPUSH_PROCESS_TOKEN` in its environment. Before a restart and at the end, the launcher kills every
 process whose `/proc/PID/environ` has it. After a SIGKILL of the launcher, the guards do. A process in another session is spared until the
-end: see [HANG-68](hang-68-shared-daemon.md).
+end: see [HANG-68](hang-68-shared-daemon.md). That also spared a worker under `setsid`, so a worker now records its pid, and is killed if it has the token.
 
 **Rejected.** A subreaper finds orphans only while the launcher lives, and a control group needs privileges.
 
 **Cost and limits.** One or two scans of `/proc` per restart. An orphan that was started with a cleared environment is not found.
 
-**Tests.** `test_orphan_of_a_killed_wrapper_*` and `test_daemon_survives_*` in `tests/cli/test_launcher_faults.py`.
+**Tests.** `test_orphan_of_a_killed_wrapper_*`, `test_worker_in_its_own_session_*` and `test_daemon_survives_*` in `tests/cli/test_launcher_faults.py`.

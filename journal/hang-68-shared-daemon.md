@@ -7,6 +7,4 @@ It was killed after the capture of the initial model, and the run exited with 6.
 
 **Fix.** That spares a process in another session. All tokens of a launcher share a prefix, by which it, or a guard after a SIGKILL, kills the rest at its exit.
 
-**Limit.** A worker that its wrapper starts with `setsid` counts as a daemon once the wrapper is killed, and blocks its replacement.
-
 **Test.** `test_daemon_survives_a_restart_and_ends_with_the_launcher` in `tests/cli/test_launcher_faults.py`.

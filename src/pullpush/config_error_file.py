@@ -16,6 +16,7 @@ from pathlib import Path
 
 CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
 CONTRIBUTION_SUFFIX = ".contributed"
+PID_SUFFIX = ".worker-pid"
 EMPTY_SHARD_CAUSE = "its shard is empty, or smaller than one batch with drop_last=True"
 """Ends the message of the one ConfigError that concerns a single worker's data, not the script."""
 
@@ -32,6 +33,13 @@ def record_config_error(message: str) -> None:
         _recorded_paths.add(Path(path))
         atexit.unregister(_remove_if_handled)
         atexit.register(_remove_if_handled, Path(path), message)
+
+
+def record_worker_pid() -> None:
+    """Tells the launcher that this process is the worker, so that a restart kills it in any session."""
+    if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
+        with contextlib.suppress(OSError):
+            Path(path).with_suffix(PID_SUFFIX).write_text(str(os.getpid()))
 
 
 def record_contribution() -> None:

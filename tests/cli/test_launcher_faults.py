@@ -278,6 +278,24 @@ def test_orphan_of_a_killed_wrapper_ends_with_the_launcher(is_killed):
         wait_until(lambda: not is_alive(orphan), 20)
 
 
+def test_worker_in_its_own_session_is_replaced_after_its_wrapper_died(tmp_path):
+    """HANG-57"""
+    script = """
+import os, pathlib, signal, time, numpy, pullpush
+with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
+    while worker.begin_round():
+        worker.finish_round(1, 1.0)
+        if not pathlib.Path("killed").exists():
+            pathlib.Path("killed").touch()
+            os.kill(os.getppid(), signal.SIGKILL)
+            time.sleep(300)
+"""
+    options = ["--workers", 1, "--rounds", 3, "--local-steps", 1, "--no-etcd", "--output-directory", tmp_path / "run"]
+    command = ["sh", "-c", 'setsid "$0" -c "$1"; exit $?', sys.executable, script]
+    run_pullpush("run", *options, "--", *command, cwd=tmp_path, timeout=180)
+    assert (tmp_path / "killed").exists() and (tmp_path / "run" / "model.safetensors").exists()
+
+
 def test_missed_deadline_is_detected_although_the_first_worker_is_revoked(tmp_path, monkeypatch):
     monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
     run = RunSettings(rounds=9, quorum=1, finish_by=datetime(2020, 1, 1, tzinfo=UTC))

@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX
+from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX, PID_SUFFIX
 from pullpush.errors import ConfigError, WorkerConfigError
 
 STOP_TIMEOUT_SECONDS = 3.0
@@ -67,10 +67,17 @@ def _get_token_prefix(launcher_pid: int) -> str:
     return prefix
 
 
-def _kill_orphans(tokens: Collection[str]) -> None:
-    """Spares a process in another session: a script detached it on purpose, and other workers may use it."""
-    if tokens:
-        _kill_marked_processes(lambda pid, token: token in tokens and os.getsid(pid) == os.getsid(0))
+def _kill_orphans(worker_pids: Mapping[str, int | None]) -> None:
+    """Kills the processes whose token is a key of `worker_pids`.
+
+    In another session, only the worker is killed: a script detached the rest on purpose, and other workers may use it.
+    """
+
+    def is_orphan(pid: int, token: str) -> bool:
+        return token in worker_pids and (pid == worker_pids[token] or os.getsid(pid) == os.getsid(0))
+
+    if worker_pids:
+        _kill_marked_processes(is_orphan)
 
 
 def _kill_marked_processes(should_kill: Callable[[int, str], bool]) -> None:
@@ -202,8 +209,8 @@ class ManagedProcess:
         """Sends SIGKILL to the command and its descendants, and waits for the command."""
         _kill_orphans(self._kill_tree())
 
-    def _kill_tree(self) -> set[str]:
-        """Kills the process tree and the group. Returns the token of the orphans that may remain, if there is one."""
+    def _kill_tree(self) -> dict[str, int | None]:
+        """Kills the process tree and the group. Returns the worker's pid by the token of any orphans that remain."""
         self.send_signal(signal.SIGKILL)
         # Without a timeout, `wait` hangs on Popen's lock if an interrupt landed inside an earlier `poll`.
         self.wait(_KILL_TIMEOUT_SECONDS)
@@ -212,7 +219,13 @@ class ManagedProcess:
         if guard:
             guard.wait()
         token, self._token = self._token, None
-        return {token} if token else set()
+        return {token: self._read_worker_pid()} if token else {}
+
+    def _read_worker_pid(self) -> int | None:
+        if self._config_error_path:
+            with contextlib.suppress(OSError, ValueError):
+                return int(self._config_error_path.with_suffix(PID_SUFFIX).read_text())
+        return None
 
     def read_log_tail(self, line_count: int = 15) -> str:
         """Returns the last lines that the latest start wrote to the log, for error messages."""
@@ -253,8 +266,8 @@ def stop_processes(processes: Collection[ManagedProcess], timeout_seconds: float
     deadline = time.monotonic() + timeout_seconds
     for process in processes:
         process.send_signal(signal.SIGTERM)
-    tokens: set[str] = set()
+    worker_pids: dict[str, int | None] = {}
     for process in processes:
         process.wait(max(0.0, deadline - time.monotonic()))
-        tokens |= process._kill_tree()
-    _kill_orphans(tokens)  # One scan of /proc, since a scan for each process takes quadratic time.
+        worker_pids |= process._kill_tree()
+    _kill_orphans(worker_pids)  # One scan of /proc, since a scan for each process takes quadratic time.

@@ -15,7 +15,7 @@ from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
-from pullpush.config_error_file import record_contribution
+from pullpush.config_error_file import record_contribution, record_worker_pid
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -80,6 +80,7 @@ class ArrayWorker:
         if path := os.environ.get(INITIAL_MODEL_VARIABLE):
             save_model(path, tensors, specs)
             raise SystemExit(0)
+        record_worker_pid()
         self.config = load_worker_config(cluster_file)
         self.index = resolve_worker_index(self.config, index)
         self.milestones: dict[str, float] = {}
