@@ -13,4 +13,4 @@ worker that it serves, plus a reserve.
 **Still open.** The same row records that 1,000 workers on few cores starve the leader until it loses its lease
 ([launcher-processes](launcher-processes.md)). That was not attempted.
 
-**Test.** `tests/server/test_descriptors.py`.
+**Tests.** `tests/server/test_descriptors.py`. `test_overloaded_leader.py` blocks the leader's event loop instead of starting 1,000 workers, and is expected to fail.

@@ -10,8 +10,8 @@ the retry opened them again, so no attempt made progress.
 
 **Open.** The leader still opens a connection for each slice's order, and that collapses in the same way beside two or more busy
 loops. A window there delays jobs that workers and peers expect within 3 s, so it was not tried. This is the overload of
-[HANG-20](hang-20-descriptors.md), and no test shows it, since it needs starved cores.
+[HANG-20](hang-20-descriptors.md).
 
 **Cost.** None up to 16 slices for each aggregator, which is about 130 million parameters. Larger models were not measured.
 
-**Test.** `tests/server/test_many_slices.py`.
+**Test.** `tests/server/test_many_slices.py` counts the connections, since the stall itself needs starved cores. Its case for the leader is expected to fail.

@@ -3,5 +3,7 @@
 **Found by** the long fault suite, seed 6501, with five replicas and unequal shards. In round 188, worker 10 had a recorded trust of 1, which
 means a weight of 0.0306. Over the 16 tensors, its weight in the aggregate ranged from 0.0155 to 0.0306. Two workers were revoked, and no fault was in force.
 
-**Open.** The cause is not established, and there is no test. The likeliest is the filter of single tensors, which lowers a worker's weight in one
+**Open.** The cause in that run is not established. The likeliest is the filter of single tensors, which lowers a worker's weight in one
 tensor without changing the recorded trust. `check_average` assumes one weight for all tensors, and was left as it is.
+
+**Test.** `test_record_shows_weight_that_is_lost_in_one_tensor` shows that effect of the filter, and is expected to fail.

@@ -299,6 +299,19 @@ def test_persistent_shift_of_a_small_tensor_loses_its_weight_in_that_tensor(tens
     np.testing.assert_allclose(weights.mean(axis=0), 1, atol=0.01)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-21: a record has one weight for all tensors")
+def test_record_shows_weight_that_is_lost_in_one_tensor():
+    fleet = Fleet(20)
+    for _ in range(40):
+        tensor_sketches = fleet.generator.standard_normal((20, 161, TENSOR_SKETCH_SIZE), np.float32)
+        tensor_sketches[0, -1] = 1
+        squared_norms = np.square(tensor_sketches, dtype=np.float64).sum(axis=2)
+        result = fleet.compute_weights(
+            fleet.draw_sketches(), tensor_sketches=tensor_sketches, squared_norms=squared_norms
+        )
+    assert 20 * result.weights[0, -1] > 0.5 or result.weight_fractions[0] < 1
+
+
 def test_tensor_that_more_than_f_workers_train_keeps_its_weight():
     def train_head_on_three_workers(tensor_sketches):
         tensor_sketches[:3, 0] = 1 + 0.1 * tensor_sketches[:3, 0]

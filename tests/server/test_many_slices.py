@@ -1,7 +1,8 @@
-"""A model with many slices does not make a replica open a connection for each."""
+"""A model with many slices does not make a server open a connection for each."""
 
 import numpy as np
 import psutil
+import pytest
 
 import pullpush
 from harness.clusters import start_array_cluster
@@ -10,7 +11,17 @@ from pullpush.config import RunSettings
 SLICE_COUNT = 64
 
 
-def test_replica_fetches_many_slices_over_few_connections(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "role",
+    [
+        "replica",
+        pytest.param(
+            "coordinator",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="HANG-90: the leader sends all orders at once"),
+        ),
+    ],
+)
+def test_many_slices_share_few_connections(tmp_path, monkeypatch, role):
     """HANG-90"""
     (tmp_path / "sitecustomize.py").write_text(
         "from pullpush.server.coordinator import placement\n"
@@ -25,6 +36,8 @@ def test_replica_fetches_many_slices_over_few_connections(tmp_path, monkeypatch)
         port = cluster.config.servers["aggregator-0"].port
         connection_counts = [
             sum(bool(connection.raddr) and connection.raddr.port == port for connection in process.net_connections())
-            for process in (psutil.Process(cluster.processes[f"replica-{index}"].pid) for index in range(3))
+            for process in (
+                psutil.Process(cluster.processes[spec.name].pid) for spec in cluster.config.get_servers(role)
+            )
         ]
     assert 0 < max(connection_counts) <= SLICE_COUNT // 4
