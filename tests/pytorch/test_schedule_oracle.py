@@ -270,3 +270,20 @@ def test_checkpoint_from_round_1_of_a_warm_up_in_rounds_is_accepted():
     scheduler = schedulers.LinearLR(optimizer, start_factor=0.01, total_iters=4)
     Schedule(optimizer, scheduler, "round", ROUNDS, LOCAL_STEPS).begin_round(0)
     assert get_options(optimizer)[0] == pytest.approx(0.001)
+
+
+@pytest.mark.parametrize("checkpoint_round", range(1, 10))
+def test_optimizer_checkpoint_with_a_tensor_rate_gives_the_uninterrupted_rate(checkpoint_round):
+    """WRONG-66"""
+
+    def create_scheduler(optimizer):
+        warm_up = schedulers.LinearLR(optimizer, start_factor=0.1, total_iters=4)
+        return schedulers.ChainedScheduler([warm_up, schedulers.CosineAnnealingLR(optimizer, 20)])
+
+    first, restarted = (torch.optim.AdamW([torch.zeros(1, requires_grad=True)], torch.tensor(1e-3)) for _ in range(2))
+    schedule = Schedule(first, create_scheduler(first), "round", 20, LOCAL_STEPS)
+    schedule.begin_round(checkpoint_round)
+    restarted.load_state_dict(first.state_dict())
+    Schedule(restarted, create_scheduler(restarted), "round", 20, LOCAL_STEPS).begin_round(10)
+    schedule.begin_round(10)
+    assert restarted.param_groups[0]["lr"].item() == pytest.approx(first.param_groups[0]["lr"].item())

@@ -163,17 +163,18 @@ class Schedule:
         script_rates = _read_rates(self._optimizer)
         _restore_rates(scheduler)
         first_rates = _read_rates(self._optimizer)
-        if self._position > 0 or _are_close(script_rates, first_rates):
+        if self._position > 0 or self._are_close(script_rates, first_rates):
             return
         probe_rates = _compute_first_rates(scheduler, [rate + 1 for rate in first_rates])
-        if probe_rates is None or _are_close(probe_rates, first_rates):
+        if probe_rates is None or self._are_close(probe_rates, first_rates):
             return  # The scheduler does not derive a rate from the last.
         # Constructing a warm-up scales the rates that the optimizer had.
         base_rates = [
             rate * float(group.get("initial_lr", first)) / first if first else rate
             for group, rate, first in zip(groups, script_rates, first_rates, strict=True)
         ]
-        position = 0 if _are_close(base_rates, first_rates) else self._find_rates(scheduler, [script_rates, base_rates])
+        is_first_position = self._are_close(base_rates, first_rates)
+        position = 0 if is_first_position else self._find_rates(scheduler, [script_rates, base_rates])
         if position is None:
             _assign_rates(self._optimizer, script_rates)
             for group, rate in zip(groups, base_rates, strict=True):
@@ -197,10 +198,17 @@ class Schedule:
         with _ignore_order_warning(), contextlib.suppress(ArithmeticError, LookupError, ValueError):
             while position is None and self._position < run_length:
                 self._advance_scheduler(self._position + 1)
-                if any(_are_close(rates, _read_rates(self._optimizer)) for rates in candidates):
+                if any(self._are_close(rates, _read_rates(self._optimizer)) for rates in candidates):
                     position = self._position
         self._restore_round_state(scheduler)
         return position
+
+    def _are_close(self, first_rates: list[Any], second_rates: list[Any]) -> bool:
+        """The tolerance covers rounding, in float32 for a tensor, but not one step of a long schedule."""
+        return all(
+            math.isclose(first, second, rel_tol=3e-7 if isinstance(group["lr"], torch.Tensor) else 1e-11)
+            for group, first, second in zip(self._optimizer.param_groups, first_rates, second_rates, strict=False)
+        )
 
     def _rewind_scheduler(self, scheduler: LRScheduler, position: int) -> None:
         """Replays a checkpointed scheduler from 0 to `position`, and checks that it reaches the checkpoint's rates."""
@@ -303,11 +311,6 @@ def _assign_rates(optimizer: torch.optim.Optimizer, rates: list[Any]) -> None:
             group["lr"].fill_(rate)
         else:
             group["lr"] = rate
-
-
-def _are_close(first_rates: list[Any], second_rates: list[Any]) -> bool:
-    """The tolerance is far below the difference between two steps of a long schedule."""
-    return all(math.isclose(*pair, rel_tol=1e-11) for pair in zip(first_rates, second_rates, strict=False))
 
 
 def _read_options(group: dict[str, Any]) -> dict[str, float]:
