@@ -1,7 +1,10 @@
 """A restarted worker keeps its drift correction."""
 
 import contextlib
+import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -55,8 +58,11 @@ def save_rounds(directory, round_numbers):
 
 
 def load_round(directory, head_round, run_id="run"):
+    """Loads from a copy, since loading deletes the file."""
     correction = np.zeros(VALUE_COUNT, np.float32)
-    CorrectionFiles(directory, run_id, 0, correction).load_correction(head_round)
+    with tempfile.TemporaryDirectory() as copy_directory:
+        shutil.copytree(directory, copy_directory, dirs_exist_ok=True)
+        CorrectionFiles(Path(copy_directory), run_id, 0, correction).load_correction(head_round)
     (value,) = np.unique(correction.round())
     return value
 
@@ -87,3 +93,16 @@ def test_unwritable_directory_gives_one_warning(tmp_path, caplog):
     save_rounds(tmp_path / "file" / "corrections", [1, 2])
     assert len(caplog.records) == 1
     assert "cannot store the drift correction" in caplog.text
+
+
+def test_correction_that_ends_each_restart_is_loaded_once(tmp_path):
+    """HANG-94"""
+    correction = np.zeros(256, np.float32)
+    files = CorrectionFiles(tmp_path, "run", 0, correction)
+    for round_number in (1, 2):
+        correction[:] = round_number
+        files.save_correction(round_number)
+    for expected in (2, 1, 0):
+        correction[:] = 0
+        CorrectionFiles(tmp_path, "run", 0, correction).load_correction(2)
+        np.testing.assert_allclose(correction, expected, rtol=0.01)

@@ -193,6 +193,7 @@ class ArrayWorker:
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
             self._consensus.reset()
+            self._correction_files.remove_files()
             self._send_report(WorkerReport("diverged", current.number))
             return Outcome(False, refusal)
         if header and self._is_step_minimum_outdated(header):

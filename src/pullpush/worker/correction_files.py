@@ -38,10 +38,15 @@ class CorrectionFiles:
             directory.mkdir(parents=True, exist_ok=True)
 
     def load_correction(self, head_round: int) -> None:
-        """Sets the correction to the newest intact one of this run, if there is one of `head_round` or earlier."""
+        """Sets the correction to the newest intact one of this run, if there is one of `head_round` or earlier.
+
+        Deletes the file that it loads, because a correction on which the script diverges would end every restart.
+        """
         for round_number, path in sorted(((_read_round_number(path), path) for path in self._paths), reverse=True):
             if 0 < round_number <= head_round and self._decode_file(path):
-                self._paths.sort(key=lambda other: other == path)
+                self._paths.sort(key=lambda other: other != path)
+                with contextlib.suppress(OSError):
+                    path.unlink()
                 return
 
     def save_correction(self, round_number: int) -> None:
