@@ -42,4 +42,44 @@ The other changed files only gained tests.
 
 Seed 6302 of the long suite failed `check_quorum` under `median`, whose contributors had never been checked. A worker that scales its
 update by -1,000 is included there, so its offset is 1,000 times the usual one. The bound on the offset now scales with that factor, only under
-a coordinate-wise rule, and the probe's round count keeps the old bound. Nobody else has read this change yet.
+a coordinate-wise rule, and the probe's round count keeps the old bound.
+
+## Changes from dffda8f to b096dee
+
+The second reader of the tests, who wrote none of these changes, read each of them, and ran the doubtful tests' old versions on b096dee.
+
+### Weakened
+
+| Test | Change | Verdict and action |
+|---|---|---|
+| WRONG-40's test, 0c95ef2 | The bound on the model's norm went from 1 to 2. | The old bound fails: ACCURACY-19's fix took the norm from 0.22 to 1.15. It is back as an expected failure. |
+| test_run_identity.py, 55eba80 | The script's vector became a matrix. | With the vector, another seed is refused, a cost of WRONG-63. That case is back as an expected failure of HANG-40. |
+| WRONG-32's expected failure on the committed variance | Removed. | It did not cause the divergence, but still fails. Restored. |
+| test_batch_norm_inputs.py, fb83013 | A diverged worker's test checks coefficients, not outputs. | The old test fails, as ACCURACY-20 intends. Its check of the outputs is back, after two divergences, and passes. |
+| test_second_moment.py, fb83013 | Centered RMSprop and Adamax were dropped. | Restored; they pass. |
+| test_schedule_agreement.py, fb83013 | The digest may depend on the initial rate. | Weaker, as the product is. WRONG-12 has the expected failure. |
+| test_data_origin.py, 55eba80 | A name that left a loopback address no longer marks a copy. | Weaker, as HANG-65 intends. Both outcomes are asserted. |
+| The daemon's test, 19278ec | The daemon ends with the launcher, not with its worker, and within 20 s, not 2. | HANG-68 requires that. The daemon sleeps for 60 s, so a survivor still fails. |
+| HANG-30's test, 98a5dda | An expected failure again. | Its fix was undone. It and test_etcd_member.py equal their versions in dffda8f. |
+
+### Wider, because the old check was wrong
+
+| Check | Change | Verdict |
+|---|---|---|
+| `check_quorum`, 1c864e4 | A scaled update in a median has a scaled bound on its offset. | Needed: at a factor of -1,000 the offset was 362 times the old bound. Smaller errors in that attacker's parameters now pass, but its round and parent hash are checked. dffda8f checked no median. |
+| `check_drift_gain`, 0b2024a | It accepts the factor of the parent's fleet or of any later one. | Needed: the old check failed in one run of three, only in the round that adds workers. A stale factor fails from the next round. A future fleet's factor passes in any earlier round, which is wider than necessary. |
+
+test_checker.py now tests the limit of the first exemption, and that of the stale factor.
+
+### As strict as before
+
+| Test | Reason |
+|---|---|
+| `skip_parent_check` and test_status_order.py, b3a8bfc | The defect also disables the leader's new check, and the checker must give the same message. The mock gained a method. |
+| test_resume.py and test_history_order.py, e092efa | Both gained cases, and keep every assertion. The mocked statuses needed the holds that real replicas now report. |
+| test_file_revisions.py | The mocked edit has a round. A real replica reports 0 only if it saw no edit. |
+| test_commit_log.py | A damaged SQLite head must be replaced and its leader fenced, where an error sufficed. |
+| WRONG-12's and WRONG-37's expected failures | They moved, and pass with the same or stricter assertions. |
+| test_lost_timings.py, test_orphaned_record.py, test_coordinate_wise.py, test_dominant_shards.py | Mocks and calls follow changed interfaces. |
+| `check_liveness` and `Evidence` | Their exemptions need a recorded `resume` that gave up rounds, which no earlier fault has. |
+| `wait_for_etcd`, `_list_redundant_replicas`, changes of replicas | Stricter: one cluster id, the oldest sufficient disk, and overlap with other faults. |

@@ -40,6 +40,11 @@ def test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not
     assert norm < 2 and rate_factor > 0.3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-19: the undamped outer rate amplifies noise")
+def test_model_of_workers_that_converge_within_a_round_has_less_noise_than_one_update():
+    assert train_quadratic("spectral", 1.0, momentum=0.85)[0] < 1
+
+
 @pytest.mark.parametrize(
     ("rate", "momentum", "expected"), [(1, 0, 1), (0.5, 0, 0.5), (1.3, 0.5, 0.5), (1.3, 0.9, 0.26)]
 )

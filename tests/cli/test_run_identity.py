@@ -215,6 +215,15 @@ def test_unedited_script_resumes_with_another_seed_but_not_with_other_weights(tm
         assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-40: another seed is recognized only in a matrix")
+def test_unedited_script_without_a_matrix_resumes_with_another_seed(tmp_path):
+    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("(40, 25)", "1000")
+    (tmp_path / "train.py").write_text(script.replace("pass", "raise pullpush.ConfigError('a bug')"))
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    environment = os.environ | {"JOB_ID": "1"}
+    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=environment, expected_code=2).stderr
+
+
 def test_deleted_cluster_file_is_restored_from_a_bundle_as_the_refusal_advises(tmp_path, init_options):
     path = tmp_path / "night" / "cluster.toml"
     run_command("init", path, *init_options)

@@ -330,6 +330,43 @@ def test_correct_median_passes():
     assert history.find_violations() == {}
 
 
+@pytest.mark.parametrize(
+    ("is_median", "update_factor", "round_count", "offset", "is_accepted"),
+    [
+        (True, -1000, 1, 400, True),
+        (True, -1000, 1, 1001, False),
+        (True, -1000, 0, 0, False),
+        (True, 1, 1, 1.1, False),
+        (False, -1000, 1, 1.1, False),
+    ],
+)
+def test_only_a_scaled_update_in_a_median_may_have_a_scaled_offset(
+    is_median, update_factor, round_count, offset, is_accepted
+):
+    history = History()
+    if is_median:
+        history.take_median(20, 21)
+        samples = (marks.generate_samples(2, 20) + update_factor * marks.generate_samples(2, 21)) / 2
+        history.change_stored(2, samples=[tuple(samples)])
+    history.change_stored(1, probe=[1, 0])
+    history.sent[2, 0].start_probe = [1, 0]
+    history.sent[2, 1].start_probe = [round_count, offset * marks.AMPLITUDE]
+    history.sent[2, 1].update_factor = update_factor
+    message = "round 2 contains an update of worker 1 that did not start from the parent model"
+    assert history.find_violations() == ({} if is_accepted else {"check_quorum": [message]})
+
+
+@pytest.mark.parametrize(("round_number", "is_accepted"), [(2, True), (3, False)])
+def test_previous_drift_factor_is_accepted_only_in_the_round_that_adds_workers(round_number, is_accepted):
+    history = History()
+    algorithm = replace(CONFIG.algorithm, byzantine_fraction=0.25, max_shard_weight=1.25)
+    history.config = SimpleNamespace(**vars(CONFIG) | {"algorithm": algorithm, "shard_sizes": [3, 3, 3] + [1] * 40})
+    for number in (2, 3):
+        history.change_stored(number, membership=replace(MEMBERSHIP, worker_count=43))
+    history.answered[round_number, 1].correction_step = -0.15
+    assert ("check_drift_gain" not in history.find_violations()) == is_accepted
+
+
 def test_stale_head_within_the_clock_error_passes():
     history = History()
     history.add(create_observation("reader-2", "head", 1, 21))

@@ -115,6 +115,21 @@ def test_worker_that_has_diverged_normalizes_by_its_batches_for_a_while(divergen
     assert actual_rounds == expected_rounds
 
 
+def test_layer_that_has_diverged_twice_centers_its_outputs_in_the_next_round():
+    torch.manual_seed(0)
+    layer = nn.BatchNorm1d(2)
+    batch_norm = FleetBatchNorm(layer, local_steps=5)
+    for _ in range(2):
+        batch_norm.begin_round(1, 0.1)
+        batch_norm.statistics.reset()
+    for round_number in (1, 2):
+        batch_norm.begin_round(round_number, 0.1 / round_number**4)
+        outputs = layer(100 * (round_number - 1) + torch.randn(1000, 2))
+        batch_norm.finish_round(1, outer_momentum=0)
+    batch_norm.close()
+    assert outputs.mean().abs() < 0.1
+
+
 def test_small_last_batch_does_not_widen_the_window():
     """ACCURACY-24"""
     layer = nn.BatchNorm1d(4)
@@ -161,3 +176,16 @@ def test_adam_on_inputs_that_are_far_from_zero(tmp_path):
     options = {"means": (100, 100), "create_optimizer": lambda parameters: torch.optim.AdamW(parameters, 0.003)}
     expected = measure_final_accuracy(tmp_path, "local", **options)
     assert measure_final_accuracy(tmp_path, "fleet", **options) > expected - 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-32: the variance between workers is not committed")
+def test_committed_variance_includes_the_differences_between_workers():
+    means = -6.0, 0.0, 6.0
+    workers = [FleetStatistics([1], [1e-5], local_steps=1) for _ in means]
+    buffers = np.array([[0.0], [1.0]])
+    for round_number in range(1, 20):
+        for worker, mean in zip(workers, means, strict=True):
+            worker.begin_round(round_number, buffers, 0.1)
+            worker.record(1, np.array([[mean], [1.0]]), batch_counts=1)
+        buffers = np.median([worker.finish_round(0) for worker in workers], axis=0)
+    assert buffers[1, 0] > np.var(means) / 4

@@ -50,11 +50,22 @@ def test_other_adaptive_optimizers_keep_the_full_step_of_a_rare_feature(optimize
     torch.testing.assert_close(weight[:, 1], weight[:, 0], rtol=1e-3, atol=0)
 
 
+def test_centered_rmsprop_keeps_a_positive_variance():
+    parameter = nn.Parameter(torch.zeros(10))
+    optimizer = torch.optim.RMSprop([parameter], centered=True)
+    for step_index in range(300):
+        parameter.grad = torch.eye(10)[0]
+        optimizer.step()
+        average_second_moments(optimizer, {parameter}, step_index)
+    assert parameter.isfinite().all()
+
+
+@pytest.mark.parametrize("optimizer_class", [torch.optim.Adam, torch.optim.Adamax])
 @pytest.mark.parametrize("period", [1, 31])
-def test_step_of_an_embedding_row_is_bounded(period):
+def test_step_of_an_embedding_row_is_bounded(optimizer_class, period):
     """Adam's own bound is (1 - beta1) / sqrt(1 - beta2) for a single gradient."""
     embedding = nn.Embedding.from_pretrained(torch.zeros(10_000, 4), freeze=False)
-    optimizer = torch.optim.Adam(embedding.parameters(), lr=1.0)
+    optimizer = optimizer_class(embedding.parameters(), lr=1.0)
     for step_index in range(98):
         optimizer.zero_grad()
         embedding(torch.tensor(step_index % period)).sum().backward()
