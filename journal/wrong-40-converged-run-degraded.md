@@ -8,4 +8,5 @@
 So the factor stays at a third or more while the cosine is under -0.25 and the excess under twice its limit. Those ruined runs still reach a fifth. The tester's case now exits with 0.
 Since [ACCURACY-19](accuracy-19-damped-iid-run.md), IID runs keep their whole rate, and this floor matters only for mildly skewed ones.
 
-**Test.** `test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not_degraded`.
+**Tests.** `test_converging_workers_with_unequal_curvatures_keep_the_rate_of_a_run_that_is_not_degraded` ends at a factor of 0.333, and at 0.226 without the floor.
+`test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not_degraded` has the IID case, which no longer needs it.

@@ -40,6 +40,12 @@ def test_workers_that_converge_within_a_round_keep_the_rate_of_a_run_that_is_not
     assert norm < 2 and rate_factor > 0.3
 
 
+def test_converging_workers_with_unequal_curvatures_keep_the_rate_of_a_run_that_is_not_degraded():
+    """WRONG-40. The reversals are not uniform, so the damping applies and only SETTLED_RATE_FACTOR limits it."""
+    norm, rate_factor = train_quadratic("spectral", np.linspace(0.5, 1.5, 20)[:, None], momentum=0.85)
+    assert norm < 1 and 0.3 < rate_factor < 0.5
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-19: the undamped outer rate amplifies noise")
 def test_model_of_workers_that_converge_within_a_round_has_less_noise_than_one_update():
     assert train_quadratic("spectral", 1.0, momentum=0.85)[0] < 1
