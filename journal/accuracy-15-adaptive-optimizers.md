@@ -26,3 +26,4 @@ the fix of the steps, and has an expected failure for this.
 
 The damping of ACCURACY-1 lowers an `outer_rate` that is too high. `batch_norm = "local"` still loses up to 30 points under skew: it asks for
 plain BatchNorm, and that is plain BatchNorm's result. Adadelta, Adafactor and optimizers from other packages without `exp_avg_sq` are unchanged.
+`test_final_commit_is_accurate_with_local_statistics` in tests/pytorch/test_batch_norm_runs.py is the expected failure for `"local"`.

@@ -15,3 +15,4 @@ the next deadline. Round 1 is never shortened, so a run of one round, or of one 
 ## Test
 
 `test_warm_start_takes_no_more_steps_than_the_run_has` in tests/pytorch/test_batch_norm_properties.py.
+Its case of one step a round and `test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has` are expected to fail.

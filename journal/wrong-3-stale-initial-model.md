@@ -18,3 +18,4 @@ round 1, an edit from fixed to unseeded values is not detected. A finished run t
 writes its outputs again, and says so.
 
 **Tests.** `test_corrected_script_*` and `test_trained_run_*` in `tests/cli/test_run_identity.py`.
+That file has expected failures for the edit to unseeded values, and for related weights after a single round.

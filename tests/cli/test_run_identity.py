@@ -315,6 +315,14 @@ def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
     assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-3: unseeded values are not compared with round 0")
+def test_edit_from_fixed_to_unseeded_initial_values_is_refused(tmp_path):
+    write_script(tmp_path, failing_round=2)
+    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
+    write_script(tmp_path, value="100 + 100 * np.random.rand(4)", failing_round=2)
+    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
+
+
 def test_unedited_script_resumes_with_other_rounding_and_without_its_first_worker(tmp_path):
     prelude = 'import os\nassert os.environ["RANK"] != os.environ.get("BROKEN_RANK")\n'
     value = 'float(os.environ.get("VALUE", 1))'

@@ -180,6 +180,18 @@ def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
     assert next(step_counts) == 4 * local_steps + 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-61: round 1 is never shortened")
+def test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has(tmp_path):
+    model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
+    step_counts = itertools.count(1)
+
+    def take_limited_step(*arguments):
+        assert next(step_counts) <= 10
+        take_step(*arguments)
+
+    train_in_worker(tmp_path, model, create_batches(10, batch_size=2), 0.01, local_steps=10, step=take_limited_step)
+
+
 def test_repeated_rounds_do_not_shorten_the_last_one(tmp_path):
     """WRONG-64"""
     model = create_resnet(0)

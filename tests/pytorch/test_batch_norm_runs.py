@@ -23,7 +23,7 @@ ROUND_COUNT = 30
 ALGORITHM = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet", outer_momentum=0.5)
 
 
-def measure_round_accuracies(directory, create_model, prepare=lambda model: model):
+def measure_round_accuracies(directory, create_model, prepare=lambda model: model, algorithm=ALGORITHM):
     """Returns the accuracy of every commit, from round 0."""
 
     def train(index):
@@ -40,7 +40,7 @@ def measure_round_accuracies(directory, create_model, prepare=lambda model: mode
                 take_step(model.train(), optimizer, batch)
 
     models = [prepare(create_model()) for _ in range(4)]
-    options = {"worker_count": 4, "rounds": ROUND_COUNT, "local_steps": 10, "algorithm": ALGORITHM}
+    options = {"worker_count": 4, "rounds": ROUND_COUNT, "local_steps": 10, "algorithm": algorithm}
     with start_cluster(directory, create_model(), **options) as cluster:
         run_workers(train, 4)
         return [measure_accuracy(read_state_dict(cluster, number)) for number in range(ROUND_COUNT + 1)]
@@ -51,6 +51,12 @@ def measure_round_accuracies(directory, create_model, prepare=lambda model: mode
 def test_commits_are_accurate_from_40_percent_of_the_run(tmp_path, prepare):
     accuracies = measure_round_accuracies(tmp_path, create_classifier, prepare)
     assert min(accuracies[ROUND_COUNT * 4 // 10 :]) > 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-15: local statistics remove a class's mean")
+def test_final_commit_is_accurate_with_local_statistics(tmp_path):
+    algorithm = msgspec.structs.replace(ALGORITHM, batch_norm="local")
+    assert measure_round_accuracies(tmp_path, create_classifier, algorithm=algorithm)[-1] > 0.95
 
 
 def create_trained_classifier():
