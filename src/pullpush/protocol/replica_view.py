@@ -258,6 +258,20 @@ class ReplicaView:
                 f"{server.host}:{server.port}; stop this host if it was replaced, or else copy its file to theirs"
             )
 
+    def find_sqlite_problem(self) -> str | None:
+        """Returns why a server on the SQLite log must take no part, if a replica uses etcd. Each elects a leader."""
+        names = sorted(
+            name
+            for name, status in self.statuses.items()
+            if status.log_id != NO_LOG_ID or any(spec.role == "etcd" for spec in status.listed_servers)
+        )
+        if not names:
+            return None
+        return (
+            f"the commit log of {', '.join(names)} is etcd, but this server started from {self._config.path} with no "
+            "etcd member; copy the bundles that list the members to every host"
+        )
+
     def list_absent(self) -> list[str]:
         """Returns the listed replicas that have not answered with their disks read."""
         return sorted(self.listed_names - {name for name, status in self.statuses.items() if status.is_loaded})

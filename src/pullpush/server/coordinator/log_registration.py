@@ -9,6 +9,8 @@ from pullpush.storage.replica_source import ReplicaSource
 
 def is_log_registered(log: CommitLog, view: ReplicaView) -> bool:
     """Returns whether the replicas of `view` take records from `log`. Raises DeposedError if `log` was replaced."""
+    if not log.is_witness and (problem := view.find_sqlite_problem()):
+        raise DeposedError(problem)
     if view.log_id.supersedes(log.registered_id):
         raise DeposedError("a newer etcd cluster has replaced the one that elected this coordinator")
     return not log.is_witness or NO_LOG_ID < log.registered_id == view.log_id

@@ -99,6 +99,8 @@ class Coordinator(Service):
         self._instance_check.check_instance()
         if not self._leader:  # A leader's ReplicaWatch checks this.
             self._replica_view.check_address(self.spec)
+        if not self._log.is_witness and (sqlite_problem := self._replica_view.find_sqlite_problem()):
+            raise UnavailableError(sqlite_problem)
         config = self.transport.config
         problem = None
         if self.name not in config.servers:

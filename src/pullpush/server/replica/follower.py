@@ -61,6 +61,7 @@ class Follower:
         self._is_resume_requested = False
         self._released_generations: set[int] = set()
         self.problem: str | None = "starting"
+        self._sqlite_problem: str | None = None
         self.damage: str | None = None
         self.failure: RunFailure | None = None
         self._adopted_membership: AdoptedMembership | None = None
@@ -73,7 +74,7 @@ class Follower:
         return ReplicaStatus(
             head=chain.head,
             is_ready=self.is_ready,
-            problem=self.problem or self.damage,
+            problem=self.problem or self._sqlite_problem or self.damage,
             free_bytes=shutil.disk_usage(self._store.directory).free if self._store.directory.is_dir() else 0,
             is_loaded=chain.is_loaded,
             is_diverged=self._is_diverged,
@@ -145,6 +146,10 @@ class Follower:
         self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
         log_id = self._log_id
         peers, (logged, logged_revoked, is_witnessed) = await asyncio.gather(self._peers.read_view(), self._read_log())
+        self._update_sqlite_problem(peers)
+        if self._sqlite_problem:
+            self.is_ready = False
+            logged = None
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
         if self._log.is_witness and view.log_id != log_id:
             return await self.adopt_log(view.log_id)  # `logged` may be from a cluster that was replaced.
@@ -161,6 +166,9 @@ class Follower:
         self.failure = view.find_failure(chain.head) or self.failure
         if view.adopted_membership:
             self.adopt_membership(view.adopted_membership)
+        if self._sqlite_problem:  # It still copies the peers' rounds, so that its disk names the run's replicas.
+            self.problem = self._sqlite_problem
+            return
         if self.is_ready:
             return
         witness_head = logged if is_witnessed else None
@@ -174,6 +182,12 @@ class Follower:
         self.is_ready = True
         self.problem = None
         chain.changed.notify()
+
+    def _update_sqlite_problem(self, peers: ReplicaView) -> None:
+        problem = None if self._log.is_witness else peers.find_sqlite_problem()
+        if problem and problem != self._sqlite_problem:
+            _logger.warning("%s", problem)
+        self._sqlite_problem = problem
 
     def _has_heard_added_replicas(self, view: ReplicaView) -> bool:
         """Returns whether replicas that all of `view` have forgotten had time to speak, and are part of `view`."""
