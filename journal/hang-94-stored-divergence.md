@@ -5,7 +5,9 @@ exits on a NaN loss did so at every restart, and the run stalled.
 
 **Cause.** The rule clipped the huge update but included it, so the worker stored a huge correction. Only a later included round replaced that file.
 
-**Fix.** A worker deletes the file that it loads, so the second restart takes the older file, and the third none. Divergence deletes both.
+**Fix.** A worker sets the file that it loads aside until a round includes it, so the second restart takes the older file, and the third none. Divergence deletes both.
+
+**Failed attempt.** Deleting the loaded file left an outdated round as the fallback for an interrupted write.
 
 **Rejected, on paper.** A limit on the correction's norm would have to guess at what size a model diverges.
 

@@ -58,7 +58,7 @@ def save_rounds(directory, round_numbers):
 
 
 def load_round(directory, head_round, run_id="run"):
-    """Loads from a copy, since loading deletes the file."""
+    """Loads from a copy, since loading sets the file aside."""
     correction = np.zeros(VALUE_COUNT, np.float32)
     with tempfile.TemporaryDirectory() as copy_directory:
         shutil.copytree(directory, copy_directory, dirs_exist_ok=True)

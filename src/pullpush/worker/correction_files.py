@@ -31,6 +31,7 @@ class CorrectionFiles:
     def __init__(self, directory: Path, run_id: str, index: int, correction: Floats) -> None:
         self._paths = [directory / f"worker-{index}.{slot}" for slot in range(2)]
         """The first is overwritten next."""
+        self._loaded_path = directory / f"worker-{index}.loaded"
         self._run_id = run_id.encode()
         self._segments = [correction[get_value_range(blocks)] for blocks in list_segments(len(correction))]
         self._has_warned = False
@@ -40,17 +41,21 @@ class CorrectionFiles:
     def load_correction(self, head_round: int) -> None:
         """Sets the correction to the newest intact one of this run, if there is one of `head_round` or earlier.
 
-        Deletes the file that it loads, because a correction on which the script diverges would end every restart.
+        Sets its file aside until the next save: a correction on which the script diverges would end every restart.
         """
+        with contextlib.suppress(OSError):
+            self._loaded_path.unlink()
         for round_number, path in sorted(((_read_round_number(path), path) for path in self._paths), reverse=True):
             if 0 < round_number <= head_round and self._decode_file(path):
-                self._paths.sort(key=lambda other: other != path)
+                self._paths.sort(key=lambda other: other == path)
                 with contextlib.suppress(OSError):
-                    path.unlink()
+                    path.replace(self._loaded_path)
                 return
 
     def save_correction(self, round_number: int) -> None:
         """Stores the correction, which has absorbed the aggregate of `round_number`."""
+        with contextlib.suppress(OSError):
+            self._loaded_path.replace(self._paths[1])
         header = round_number.to_bytes(_ROUND_SIZE, "little")
         digest = blake3(self._run_id + header)
         try:
@@ -70,8 +75,8 @@ class CorrectionFiles:
             self._paths.reverse()
 
     def remove_files(self) -> None:
-        """Deletes both files."""
-        for path in self._paths:
+        """Deletes all files."""
+        for path in (*self._paths, self._loaded_path):
             with contextlib.suppress(OSError):
                 path.unlink()
 
