@@ -18,7 +18,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
 from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME
-from pullpush.launcher.deploy.revocations import find_revoked_workers
+from pullpush.launcher.deploy.revocations import find_revoked_workers, find_run_revocations, find_run_worker_count
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.topology import plan_servers
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
@@ -27,6 +27,9 @@ from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
 _OWNER_FILE_NAME = "cluster-file.name"
+_SHIFT_REMEDY = (
+    "undo the edit of [[workers]]. To drop a host, edit the file that `init --template` writes and run `init`"
+)
 
 
 @dataclass(frozen=True)
@@ -103,6 +106,12 @@ class ClusterPlan:
         config = Config.load(template)
         document = config.document
         revoked = tuple(sorted(find_revoked_workers(config)))
+        _check_revoked_indices(config)
+        if revoked and not _load_newest_bundle(config) and config.worker_count < find_run_worker_count(config):
+            raise ConfigError(
+                f"{template} has fewer workers than its run, so the revoked indices {list(revoked)} may name other "
+                f"machines now; {_SHIFT_REMEDY}"
+            )
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
                 remark = f", and set run.revoked_workers = {list(revoked)} in the copy" if revoked else ""
@@ -157,6 +166,15 @@ def _claim_credentials(config: Config) -> None:
         )
 
 
+def _load_newest_bundle(config: Config) -> Config | None:
+    """Returns the cluster file as of the last `init`, unless the bundles are missing or damaged."""
+    paths = config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}")
+    try:  # A host that left the file keeps an older bundle.
+        return max(map(Config.load, paths), key=lambda version: version.run.revision or 0, default=None)
+    except ConfigError:  # `init` replaces a damaged bundle.
+        return None
+
+
 def _check_revoked_indices(config: Config) -> None:
     """Raises ConfigError if an edit of `[[workers]]` since the last `init` has moved the revoked indices."""
 
@@ -165,23 +183,29 @@ def _check_revoked_indices(config: Config) -> None:
         ranks: dict[str, Iterator[int]] = defaultdict(itertools.count)
         return [(group.host, next(ranks[group.host])) for group in version.document.workers for _ in range(group.count)]
 
-    paths = list(config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}"))
-    if not (config.revoked_workers and paths):
-        return
-    try:  # A host that left the file keeps an older bundle.
-        previous = max(map(Config.load, paths), key=lambda version: version.run.revision or 0)
-    except ConfigError:  # `init` is about to replace a damaged bundle.
-        return
-    if previous.revoked_workers != config.revoked_workers:
+    def find_shifted_indices(indices: frozenset[int]) -> list[int] | None:
+        """Returns the new indices of the workers that had `indices`, or None if the edit did not shift them."""
+        revoked = {worker for index, worker in enumerate(old_workers) if index in indices}
+        expected = {index for index, worker in enumerate(new_workers) if worker in revoked}
+        retained = {index for index, worker in enumerate(new_workers) if index in indices and worker in old_workers}
+        return None if retained == expected else sorted(expected)
+
+    if not (previous := _load_newest_bundle(config)):
         return
     old_workers, new_workers = list_workers(previous), list_workers(config)
-    revoked = {old_workers[index] for index in previous.revoked_workers}
-    expected = {index for index, worker in enumerate(new_workers) if worker in revoked}
-    has_other_worker = any(new_workers[index] in old_workers for index in config.revoked_workers - expected)
-    if has_other_worker or expected - config.revoked_workers:
+    if new_workers[: len(old_workers)] == old_workers:
+        return
+    # The run's own revocations are permanent, so no value of run.revoked_workers can move them.
+    if find_shifted_indices(run_revocations := find_run_revocations(config)) is not None:
+        raise ConfigError(
+            f"{config.path}: the worker indices have shifted, so the run's revoked indices {sorted(run_revocations)} "
+            f"name other machines than in {previous.path}; {_SHIFT_REMEDY}"
+        )
+    shifted = find_shifted_indices(config.revoked_workers)
+    if shifted is not None and previous.revoked_workers == config.revoked_workers:
         raise ConfigError(
             f"{config.path}: the edit of [[workers]] has shifted the worker indices, so run.revoked_workers = "
-            f"{sorted(config.revoked_workers)} names other machines now; set it to {sorted(expected)}"
+            f"{sorted(config.revoked_workers)} names other machines now; set it to {shifted}"
         )
 
 

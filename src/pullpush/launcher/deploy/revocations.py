@@ -3,6 +3,7 @@
 import contextlib
 
 import msgspec
+from msgspec.structs import replace
 
 from pullpush.client import Client
 from pullpush.config import Config, is_first_release_file
@@ -18,6 +19,7 @@ _REMEDY = (
 
 
 class _Summary(msgspec.Struct):
+    workers: int = 0
     revoked: tuple[int, ...] | None = None
     """Release 0.1.0 wrote neither this key nor revocation files."""
 
@@ -48,6 +50,22 @@ def find_revoked_workers(config: Config) -> set[int]:
             f"{_REMEDY}"
         )
     return revoked
+
+
+def find_run_revocations(config: Config) -> frozenset[int]:
+    """Returns the readable revocations that the run has stored, whatever `run.revoked_workers` is now."""
+    document = replace(config.document, run=replace(config.run, revoked_workers=()))
+    return frozenset(find_revoked_workers(Config(document, config.path)))
+
+
+def find_run_worker_count(config: Config) -> int:
+    """Returns the worker count of the archive or the summary beside the cluster file, or 0 if it is unknown."""
+    store = Store(config.path.parent)
+    if store.rounds_directory.is_dir() and (head := store.find_record(store.find_last_round())) and head.membership:
+        return sum(count for _, count in head.membership.site_runs)
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).workers
+    return 0
 
 
 def _find_version_refusal(config: Config) -> str | None:

@@ -1,0 +1,18 @@
+# SECURITY-12: an edited template gave the revoked machine a certificate
+
+**Found by** the tester of the operator's tools. After `revoke 3`, the operator deleted an earlier `[[workers]]` entry and ran
+`init --template`. The revoked machine trained as worker 2, and an honest one got no bundle.
+
+**Cause.** The check of [SECURITY-11](security-11-shifted-revocations.md) covered only `run.revoked_workers`, and no template.
+
+**Fix.** It also covers templates, and the revocations that the run stored. Those are permanent, so the remedy is to undo the edit and make it
+in the next run's file. `init` of the run's own file refuses too: it would give the machine another worker's key, and overwrite the bundles that
+show the edit. A template without bundles is refused if it has revocations and fewer workers than its archive or summary.
+
+**Not taken.** Translating the indices, because an operator who has already corrected `run.revoked_workers` mixes two numberings.
+
+**Cost.** After an edit of `[[workers]]` other than an append, `init` asks the servers once. Without bundles, deleting a harmless last entry is refused too.
+
+**Open.** Records name no hosts, so without bundles an edit that keeps the worker count is not detected.
+
+**Tests.** `tests/cli/test_shifted_revocations.py`, with an expected failure for the open case.
