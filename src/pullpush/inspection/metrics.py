@@ -1,6 +1,7 @@
 """Prometheus metrics of a whole run."""
 
 import contextlib
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -30,12 +31,24 @@ class RunCollector(Collector):
         self._client = client
         self._files = files
         self._authority = self._read_authority()
-        self.refresh()
+        self._problem: str | None = None
+        self._read_run()
         self.registry = CollectorRegistry()
         self.registry.register(self)
 
     def refresh(self) -> None:
         """Reads the run once. If the path has come to name another run, it reads that one."""
+        try:
+            self._read_run()
+            self._problem = None
+        except (ConfigError, OSError) as error:  # The files are absent between two runs and during a renewal.
+            if str(error) != self._problem:
+                print(f"Reporting no-leader until the run can be read: {error}", file=sys.stderr)
+            self._problem = str(error)
+            families = _describe_overview(Overview(state="no-leader", reason=self._problem))
+            self._families = [family for family in families if family.samples]
+
+    def _read_run(self) -> None:
         if self._read_authority() != self._authority:
             with contextlib.suppress(ConfigError):  # `init` may still be writing the credentials.
                 self._reopen_client()

@@ -1,0 +1,12 @@
+# OTHER-22: the exporter exited between two runs and at a renewal of certificates
+
+**Found by** the tester of the operator's tools. `metrics --port` exited with 2, "operator-default.pem is missing".
+
+**Cause.** [WRONG-61](wrong-61-exporter-across-runs.md) suppressed that error for a new client, but each probe of the servers loads the credentials too.
+
+**Fix.** While a refresh cannot read the files, the exporter serves only the state `no-leader`, and prints the cause once. The last reading is
+not kept, since it would hide the outage from the alerts. The first reading still fails the command.
+
+**Cost.** Missing credentials raise the alert for `no-leader`, even if a coordinator leads.
+
+**Test.** `tests/inspection/test_exporter_missing_files.py`.

@@ -1,0 +1,39 @@
+"""A running exporter outlives the absence of its run's files."""
+
+import numpy as np
+import pytest
+
+from harness.clusters import start_array_cluster
+from pullpush.client import Client
+from pullpush.config import RunSettings
+from pullpush.errors import ConfigError
+from pullpush.inspection.metrics import RunCollector
+from pullpush.inspection.run_files import RunFiles
+from tests.cli.commands import wait_until
+
+
+@pytest.mark.parametrize("name", ["current", "run/credentials/operator-default.pem"])
+def test_exporter_serves_no_stale_values_while_files_are_missing_and_recovers(tmp_path, capsys, name):
+    link = tmp_path / "current"
+    link.symlink_to(tmp_path / "run")
+
+    def read_round():
+        collector.refresh()
+        return collector.registry.get_sample_value("pullpush_round")
+
+    with (
+        start_array_cluster(tmp_path / "run", {"weight": np.zeros(4, "f")}, RunSettings(rounds=2)),
+        Client(link / "cluster.toml") as client,
+    ):
+        client.get_head()
+        files = RunFiles.locate(link)
+        collector = RunCollector(client, files)
+        (tmp_path / name).rename(tmp_path / "moved")
+        assert [read_round(), read_round()] == [None, None]
+        assert collector.registry.get_sample_value("pullpush_state", {"state": "no-leader"}) == 1
+        assert capsys.readouterr().err.count("until the run can be read") == 1
+        with pytest.raises(ConfigError, match="is missing"):
+            RunCollector(client, files)
+        (tmp_path / "moved").rename(tmp_path / name)
+        wait_until(lambda: read_round() == 0)
+        collector._client.close()
