@@ -26,6 +26,11 @@ _MIN_MATRIX_SIDE = 8
 _MAX_MATRIX_SIDE = 512
 _MAX_SINGULAR_VALUE = 1.2
 """In units of the largest singular value that a matrix of independent values is expected to have."""
+_MIN_NARROW_SAMPLE_SIZE = 16
+_SINGULAR_VALUE_MARGIN = 1.0
+"""For m x n independent values of variance 1, the singular values lie within about sqrt(m) of sqrt(n)."""
+_FALSE_REFUSAL_PROBABILITY = 1e-5
+_BFLOAT16_ERROR = 2**-8
 
 Tensors = Mapping[str, Array]
 
@@ -113,7 +118,40 @@ def is_resampled(tensors: Tensors, initial: Tensors) -> bool:
     # Two models that were trained by one recipe pass the test above too.
     matrices = [array.reshape(len(array), -1) for name in samples for array in (tensors[name], initial[name])]
     matrices = [matrix for matrix in matrices if min(matrix.shape) >= _MIN_MATRIX_SIDE]
-    return bool(matrices) and all(map(_is_untrained, matrices)) and not _are_correlated(samples, initial)
+    if not matrices:
+        return _are_narrow_matrices_resampled(tensors, initial)
+    return all(map(_is_untrained, matrices)) and not _are_correlated(samples, initial)
+
+
+def _are_narrow_matrices_resampled(tensors: Tensors, initial: Tensors) -> bool:
+    """Tests matrices such as a head with few classes, whose largest singular value does not show training."""
+    weights = {name: array for name, array in tensors.items() if array.ndim > 1}
+    matrices = [array.reshape(len(array), -1) for name in weights for array in (tensors[name], initial[name])]
+    samples = {name: array for name, array in tensors.items() if name in weights or array.size >= _MIN_SAMPLE_SIZE}
+    return (
+        sum(array.size for array in weights.values()) >= _MIN_NARROW_SAMPLE_SIZE
+        and all(_has_uniform_bound(matrix) or _has_independent_rows(matrix) for matrix in matrices)
+        and not _are_correlated(samples, initial)
+    )
+
+
+def _has_uniform_bound(matrix: Array) -> bool:
+    """Returns whether the largest magnitude is just under the bound of PyTorch's default or Xavier's initializer."""
+    maximum = float(np.abs(matrix.astype(np.float64)).max())
+    min_ratio = _FALSE_REFUSAL_PROBABILITY ** (1 / matrix.size)
+    bounds = 1 / math.sqrt(matrix.shape[1]), math.sqrt(6 / sum(matrix.shape))
+    return any(min_ratio - _BFLOAT16_ERROR <= maximum / bound <= 1 + _BFLOAT16_ERROR for bound in bounds)
+
+
+def _has_independent_rows(matrix: Array) -> bool:
+    """Training correlates a head's rows, and softmax makes their sum small. A single row shows neither."""
+    rows = (matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T).astype(np.float64)
+    row_count, column_count = rows.shape
+    if row_count < 2 or column_count < _MIN_SAMPLE_SIZE or not rows.std():
+        return False
+    singular_values = np.linalg.svd((rows - rows.mean()) / rows.std(), compute_uv=False)
+    deviation = np.abs(singular_values - math.sqrt(column_count)).max()
+    return bool(deviation <= math.sqrt(row_count) + _SINGULAR_VALUE_MARGIN)
 
 
 def _is_untrained(matrix: Array) -> bool:

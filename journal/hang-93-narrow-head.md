@@ -1,0 +1,18 @@
+# HANG-93: a head with under 8 classes and a seed from the job id blocked the resumption
+
+**Found by** the tester of the operator's tools, as a regression from [WRONG-63](wrong-63-replaced-weights.md). `run` exited with 2.
+
+**Cause.** The test for untrained weights left out matrices with a side under 8, and refused if none remained.
+
+**Fix.** In that case each matrix, old and new, must pass one of two tests: its largest magnitude is just under the bound of PyTorch's default
+or Xavier's uniform initializer, or both its smallest and its largest singular value are those of independent values.
+
+**Not taken.** Lowering the minimum side. The largest singular value of one row never shows training, which would bring back WRONG-63.
+
+**Cost.** A replaced head that is still close to its initialization passes for another seed. Of 30 pairs for each of nine shapes and two
+initializers, up to all passed after 3 gradient steps, and none after 50. Of 500 pairs of seeds, at most 2 were refused, outside the open case.
+
+**Open.** With another initializer, a single row or a matrix with both sides under 64 is still refused: its values do not distinguish it from
+trained weights. So are changed matrices with under 16 values in all. The error names the file whose deletion skips the check.
+
+**Tests.** `tests/cli/test_resampled_head.py`, with an expected failure for the open case.
