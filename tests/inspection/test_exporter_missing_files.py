@@ -1,5 +1,7 @@
 """A running exporter outlives the absence of its run's files."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -37,3 +39,21 @@ def test_exporter_serves_no_stale_values_while_files_are_missing_and_recovers(tm
         (tmp_path / "moved").rename(tmp_path / name)
         wait_until(lambda: read_round() == 0)
         collector._client.close()
+
+
+def test_exporter_of_an_archive_outlives_its_extension(archive, tmp_path):
+    directory = tmp_path / "copy"
+    with Client(archive) as client:
+        client.archive(directory)
+    with Client(directory) as client:
+        collector = RunCollector(client, RunFiles.locate(directory))
+        last_round = collector.registry.get_sample_value("pullpush_round")
+        path = directory / "archive.json"
+        index = json.loads(path.read_text())
+        path.write_text(json.dumps(index | {"round": index["round"] + 1}))  # `archive` writes the index first.
+        collector.refresh()
+        assert collector.registry.get_sample_value("pullpush_round") is None
+        path.write_text(json.dumps(index))
+        collector.refresh()
+        collector._client.close()
+    assert collector.registry.get_sample_value("pullpush_round") == last_round

@@ -41,7 +41,10 @@ class RunCollector(Collector):
         try:
             self._read_run()
             self._problem = None
-        except (ConfigError, OSError) as error:  # The files are absent between two runs and during a renewal.
+        except (ConfigError, OSError, IntegrityError) as error:
+            # Files are absent between two runs, during a renewal, and while an archive is extended.
+            if isinstance(error, IntegrityError) and not self._files.is_archive:
+                raise
             if str(error) != self._problem:
                 print(f"Reporting no-leader until the run can be read: {error}", file=sys.stderr)
             self._problem = str(error)
