@@ -42,7 +42,7 @@ to 6 and common means of up to 10 deviations. The constants were chosen on these
 | Now | 95.8 | 0 | 2, by 3.3 and 3.8 |
 
 Of 45 further runs, which the search did not use, one ended more than 2 points below: 23% against 28%, at a constant rate of 0.2. Six harder
-runs on real servers ended at most 1.6 below, so no test shows such a shortfall. The built-in `cnn` (32 workers, 1,000 x 100, one seed) stays at 85.2.
+runs on real servers ended at most 1.6 below. The built-in `cnn` (32 workers, 1,000 x 100, one seed) stays at 85.2.
 
 Three shards that are 30 deviations apart end at 49 to 52%, against 40% with plain BatchNorm. Training on pooled data is still better there.
 
@@ -55,5 +55,8 @@ Three shards that are 30 deviations apart end at 49 to 52%, against 40% with pla
 
 ## Test
 
-`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py compares real runs with plain BatchNorm. It replaces an expected
-failure that checked the committed variance.
+`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py compares real runs with plain BatchNorm. That file has three expected failures:
+
+- Shards that are 30 deviations apart end at 40.6 to 48.1% over the sketch seeds 0 to 39, against 43.0% with plain BatchNorm. Seed 13 is more than 2 points below.
+- AdamW on inputs with a mean of 100 deviations ended at 80.4 to 95.4% in 12 runs with random sketch seeds, against 97.2%.
+- The committed variance still lacks the variance between workers.
