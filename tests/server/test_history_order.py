@@ -73,11 +73,11 @@ def test_aggregator_drops_a_leader_from_before_the_resume_although_its_round_is_
             await asyncio.sleep(0.05)
         transport = Transport(cluster.config, Identity("coordinator", "coordinator-0"))
         path = routes.LINK.get_path()
-        async with (
-            transport.subscribe("aggregator-0", path) as current,
-            transport.subscribe("aggregator-0", path) as outdated,
-        ):
-            results = await is_order_accepted(current, 7, RECORDS[2]), await is_order_accepted(outdated, 0, RECORDS[5])
+        async with transport.subscribe("aggregator-0", path) as current:
+            is_current_accepted = await is_order_accepted(current, 7, RECORDS[2])
+            # A link that opened earlier would have queued heartbeats from before its order.
+            async with transport.subscribe("aggregator-0", path) as outdated:
+                results = is_current_accepted, await is_order_accepted(outdated, 0, RECORDS[5])
         await transport.close()
         return results
 
