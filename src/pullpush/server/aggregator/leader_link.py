@@ -13,6 +13,7 @@ from pullpush.protocol.messages import (
     Receipt,
     Refusal,
 )
+from pullpush.protocol.records import Manifest
 
 HEARTBEAT_SECONDS = 0.4
 _BATCH_SECONDS = 0.002
@@ -24,6 +25,7 @@ class LeaderLink:
     def __init__(self, incarnation: str, held_receipts: list[Receipt]) -> None:
         self._incarnation = incarnation
         self.announcement: Announcement | None = None
+        self.manifest: Manifest | None = None
         self.membership: Membership | None = None
         self._receipts = held_receipts
         self._refusals: set[Refusal] = set()

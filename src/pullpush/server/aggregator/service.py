@@ -13,6 +13,7 @@ from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import (
     AggregatorOrder,
+    Announcement,
     ReducePlan,
 )
 from pullpush.server.aggregator.admission import Admission
@@ -63,6 +64,9 @@ class Aggregator(Service):
                 generations = [other.announcement.generation for other in self._state.links if other.announcement]
                 if order.announcement.generation < max(generations, default=0):
                     return
+                link.manifest = order.manifest or link.manifest
+                if self._must_yield_to_other_run(link, order.announcement):
+                    return
                 self._apply_order(link, order)
 
         self._state.links.add(link)
@@ -74,11 +78,22 @@ class Aggregator(Service):
             self._state.links.discard(link)
         return websocket
 
+    def _must_yield_to_other_run(self, link: LeaderLink, announcement: Announcement) -> bool:
+        """A host with an empty disk and its first cluster file starts a second run while it is cut off."""
+        return any(
+            (other.announcement.generation, other.announcement.head.round)
+            >= (announcement.generation, announcement.head.round)
+            for other in self._state.links
+            if other.announcement and other.manifest != link.manifest
+        )
+
     def _apply_order(self, link: LeaderLink, order: AggregatorOrder) -> None:
         state = self._state
-        if order.manifest and (state.uploads is None or state.uploads.slicing.manifest != order.manifest):
-            order.manifest.check_config(self.config)
-            state.uploads = Uploads(Slicing(order.manifest), self.config.algorithm, self._sketch_seed)
+        is_other_run = False
+        if link.manifest and (state.uploads is None or state.uploads.slicing.manifest != link.manifest):
+            link.manifest.check_config(self.config)
+            is_other_run = state.uploads is not None
+            state.uploads = Uploads(Slicing(link.manifest), self.config.algorithm, self._sketch_seed)
             self.budgets.set_limits(compute_aggregator_limits(state.uploads.slicing, state.uploads.bits))
         assert state.uploads is not None
         previous = link.announcement
@@ -93,7 +108,7 @@ class Aggregator(Service):
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
             state.uploads.open_round(round_number)
-        if is_resumed:  # The workers of another leader see no change of generation, and must send their slices again.
+        if is_resumed or is_other_run:  # The workers of another leader see no change, and must send their slices again.
             self._incarnation = secrets.token_hex(4)
             for other in state.links:
                 other.set_incarnation(self._incarnation)

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Set
 from typing import NoReturn, TypeVar
 
 from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
+from pullpush.config import Config
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
@@ -34,6 +35,12 @@ _logger = logging.getLogger(__name__)
 
 def _is_held_back(hold: Resumption, record: Record | None) -> bool:
     return record is not None and (hold.gives_up(record) or not hold.knows_generation(record.generation))
+
+
+def _is_local_run(config: Config) -> bool:
+    """Returns whether `config` is no bundle's file, and no replica on an added host could reach its servers."""
+    addresses = {spec.listen_host or spec.host for spec in config.servers.values()}
+    return config.is_single_host and config.run.revision is None and addresses == {"127.0.0.1"}
 
 
 class Follower:
@@ -198,7 +205,7 @@ class Follower:
                 f"waiting for {', '.join(names)}, which {self._service.config.path} lacks and which may hold later "
                 f"rounds; {view.describe_remedy()}"
             )
-        is_new_local_run = view.newest_head is None and self._service.config.is_single_host
+        is_new_local_run = view.newest_head is None and _is_local_run(self._service.config)
         self.problem = "starting"
         return is_new_local_run or all(status.has_heard_peers for status in view.statuses.values())
 
