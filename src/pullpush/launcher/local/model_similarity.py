@@ -80,7 +80,7 @@ async def _search_rounds(source: DirectorySource, last_round: int, tensors: Tens
                     movement = _compute_distance(model, previous) + spread_factor * commit.spread
                     limit = _MAX_CHECKPOINT_DISTANCE * movement
                     if commit.round == last_round and not is_edited:
-                        limit = _extrapolate_limit(limit, movement, previous_movement)
+                        limit = _extrapolate_limit(limit, movement, previous_movement, last_round)
                     if _compute_distance(parameters, model) <= limit and _are_correlated(parameters, model):
                         return True
                     previous_movement = movement
@@ -88,9 +88,9 @@ async def _search_rounds(source: DirectorySource, last_round: int, tensors: Tens
     return False
 
 
-def _extrapolate_limit(limit: float, movement: float, previous_movement: float) -> float:
+def _extrapolate_limit(limit: float, movement: float, previous_movement: float, last_round: int) -> float:
     """Returns the limit for the round that was open, whose rate may be far higher during a warm-up."""
-    if movement and not previous_movement:  # After one round, its growth is unknown.
+    if last_round == 1 or (movement and not previous_movement):  # After one round, its growth is unknown.
         return math.inf
     return limit * movement / previous_movement if movement > previous_movement else limit
 
