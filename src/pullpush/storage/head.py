@@ -44,6 +44,9 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
     head = min(heads, key=lambda record: record.round)
     if any(head.commit.attempt not in (record.commit.attempt, record.commit.parent_attempt) for record in heads):
         raise UnavailableError(f"the replicas do not agree on round {head.round} yet")
+    if head.generation:  # Any other replica may hold rounds that an earlier `pullpush resume` gave up.
+        for name in set(replicas.list_replicas()) - view.ready.keys():
+            replicas.record_failure(name)
     return head
 
 

@@ -17,7 +17,7 @@ from pullpush.files import compute_hash
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import Commit, Record, RoundTimings
+from pullpush.protocol.records import NO_RESUMPTION, Commit, Record, Resumption, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.sources import RECORD_BATCH_SIZE, NoIntactCopyError, Source, check_parent
@@ -45,6 +45,8 @@ class ReplicaSource(Source):
         self._failed_at: dict[str, float] = {}
         self._semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_READS_PER_REPLICA))
         self._call_semaphores = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_MAX_CALLS_PER_REPLICA))
+        self._resumptions: dict[int, Resumption] = {}
+        """By generation: those that `read_view` has seen. The one that `head` follows is final."""
         self.head: Record | None = None
         """The newest record known to be committed."""
         self.is_given_up: Callable[[Record], bool] = lambda record: False
@@ -103,6 +105,7 @@ class ReplicaSource(Source):
     async def read_records(self, first: int, last: int) -> list[Record]:
         """A replica's newest record can be an abandoned one, so each batch must have a successor or end in `head`."""
         head = self.head
+        resumption = self._resumptions.get(head.generation if head else 0, NO_RESUMPTION)
         records: list[Record] = []
 
         def decode_records(payload: Bytes) -> list[Record]:
@@ -112,7 +115,7 @@ class ReplicaSource(Source):
             batch = decode_records(payload)
             for parent, child in itertools.pairwise(batch):
                 check_parent(parent.commit, child.commit)
-            if any(map(self.is_given_up, batch)):
+            if any(self.is_given_up(record) or resumption.gives_up(record) for record in batch):
                 return False
             return head is None or batch[-1].round != head.round or batch[-1] == head
 
@@ -167,7 +170,10 @@ class ReplicaSource(Source):
         replies = await self._call_replicas(
             routes.REPLICA_STATUS, min_round, lambda statuses: is_enough(create_view(statuses))
         )
-        return create_view(replies)
+        view = create_view(replies)
+        if view.resumption.generation:
+            self._resumptions[view.resumption.generation] = view.resumption
+        return view
 
     async def report_log_outage(self) -> ReplicaView:
         """Makes every replica confirm its next record with the commit log, and returns their statuses from then."""
