@@ -51,6 +51,8 @@ Three shards that are 30 deviations apart end at 49 to 52%, against 40% with pla
 - Enlarging the contributed deviation, and giving the batch statistics the whole weight once the offsets are large. Both come too late.
 - Undoing a round whose means ran away, and continuing on batch statistics: the switch changes the function. It ended up to 50 points below plain.
 - A limit in the mean and not its square, or a switch from no weight to the full one: runs ended as low as 13%.
+- Applying a part of the limits under Adam, which ends 2 to 17 points below plain BatchNorm at a mean of 100 deviations. A twentieth closed that gap, but took shards
+  that are 30 deviations apart from 85% to 47%. A hundredth left 19% at a mean of 30.
 - Limiting every layer. The built-in `cnn` learns means of 1.5 and more, and lost 1.3 to 1.7 points.
 
 ## Test

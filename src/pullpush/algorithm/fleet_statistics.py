@@ -28,6 +28,13 @@ REFERENCE_STEP_SIZE = 50.0
 """Both squared means count in proportion less if the peak learning rate times a layer's step factor is below this."""
 MAX_APPLIED_OFFSET = 6.0
 """The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger ones."""
+SPARSE_DEVIATION_FRACTION = 0.3
+"""A channel below this fraction of its layer's mean committed deviation, as after a nearly dead ReLU, trains as in
+plain BatchNorm. That deviation is no usable unit once it fires: see journal/wrong-67-dead-channels.md."""
+MAX_SPARSE_FRACTION = 0.15
+"""If more of a rectified layer's channels are that small, all of its channels train as in plain BatchNorm."""
+MIN_RECTIFIED_RATIO = 0.9
+"""A layer is rectified if the sum of its committed means exceeds this fraction of the sum of their absolute values."""
 MIN_WINDOW_VALUE_COUNT = 64
 """Statistics from fewer values per channel are so noisy that a deep network diverges on them."""
 OFFSET_RATE = 0.3
@@ -75,6 +82,8 @@ class FleetStatistics:
         """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
         self.has_adaptive_steps = False
         """Whether the optimizer normalizes its steps. They then do not grow with the curvature, and need no limit."""
+        self.input_layer_count = 0
+        """The leading layers that normalize the data itself, whose channels cannot die."""
         self._local_steps = local_steps
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
@@ -139,6 +148,9 @@ class FleetStatistics:
         self._rate_factor = 0.0
         self.set_learning_rates(learning_rate, margin=1)
         self._committed = self._encode(buffers)
+        self._is_sparse = self._find_sparse_channels()
+        for values in (self._offsets, self._anchors, self._prediction_bias):
+            values[:, self._is_sparse] = 0
         self._start, self._end = np.full((2, *buffers.shape), np.nan)
         # A layer that has never trained has no function to preserve, so its offsets start at zero.
         has_trained = self._average_by_layer((buffers[0] != 0) | (buffers[1] != 1)) > 0
@@ -150,6 +162,15 @@ class FleetStatistics:
         self._is_calibrating = ~self._has_offsets & has_trained
         self.calibration_step_count = self.window if is_first_round and self._is_calibrating.any() else 0
         """The number of steps' batches that the first `record` should have seen, all on the committed weights."""
+
+    def _find_sparse_channels(self) -> NDArray[np.bool_]:
+        """Returns the nearly dead channels, and all channels of a rectified layer that has many of those."""
+        means, deviations = self._committed[0], np.exp(self._committed[1])
+        is_sparse: NDArray[np.bool_] = deviations < SPARSE_DEVIATION_FRACTION * self._average_by_layer(deviations)
+        is_rectified = self._average_by_layer(means) > MIN_RECTIFIED_RATIO * self._average_by_layer(np.abs(means))
+        is_sparse |= is_rectified & (self._average_by_layer(is_sparse) > MAX_SPARSE_FRACTION)
+        is_sparse &= self._layer_indices >= self.input_layer_count
+        return is_sparse
 
     def set_learning_rates(self, learning_rates: ArrayLike, margin: float = RATE_FACTOR_MARGIN) -> bool:
         """Takes each parameter group's rate for the next step. Returns whether the coefficients have changed."""
@@ -249,7 +270,7 @@ class FleetStatistics:
         weights = self._compute_batch_weights()
         # The mean of an off-center layer moves by many deviations a round, which is neither an offset nor a bias.
         changes = np.nan_to_num((self._end[0] - self._previous_end[0]) * np.exp(-self._committed[1]))
-        gains = 1 / (1 + self._get_is_off_center() * self._average_by_layer(changes**2))
+        gains = ~self._is_sparse / (1 + self._get_is_off_center() * self._average_by_layer(changes**2))
         self._offsets += (
             OFFSET_RATE * gains * np.nan_to_num(self._measure_offsets() - self._offsets) * self._has_offsets
         )
@@ -266,7 +287,7 @@ class FleetStatistics:
         np.copyto(origin, self._previous_end, where=np.isfinite(self._previous_end))
         # A local model differs from that average by noise and drift, whose effect persists from round to round.
         self._prediction_bias += BIAS_RATE * gains * np.nan_to_num(self._start - self._prediction)
-        change = MOMENTUM_FACTOR * outer_momentum * (self._end - origin)
+        change = MOMENTUM_FACTOR * outer_momentum * (self._end - origin) * ~self._is_sparse
         self._prediction[:] = self._end + change + self._prediction_bias
         self._previous_end[:] = self._end
         prediction: Doubles = self._prediction
@@ -286,6 +307,7 @@ class FleetStatistics:
         )
         np.maximum(weights, 1 - MAX_MEAN_SENSITIVITY / sensitivities, out=weights)
         weights[self._is_initial | self._get_is_off_center() | (self._round_number < self._fallback_end)] = 1
+        weights[self._is_sparse] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
         return weights
 

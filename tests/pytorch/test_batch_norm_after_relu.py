@@ -1,0 +1,63 @@
+"""BatchNorm after a ReLU, where channels die and fire again."""
+
+import functools
+
+import pytest
+import torch
+from torch import nn
+
+from harness.torch_training import run_workers, start_cluster, take_step
+from pullpush import Worker
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.worker.torch.batch_norm import FleetBatchNorm
+
+PROTOTYPES = torch.randn(10, 32, generator=torch.Generator().manual_seed(0))
+
+
+def create_model(seed):
+    torch.manual_seed(seed)
+    blocks = [nn.Sequential(nn.Linear(width, 64), nn.ReLU(), nn.BatchNorm1d(64)) for width in (32, 64, 64)]
+    return nn.Sequential(*blocks, nn.Linear(64, 10))
+
+
+def create_samples(count, seed):
+    generator = torch.Generator().manual_seed(seed)
+    labels = torch.randint(10, (count,), generator=generator)
+    return 2 + (PROTOTYPES[labels] + 2 * torch.randn(count, 32, generator=generator)) / 5**0.5, labels
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_final_model_is_accurate_in_evaluation_mode(tmp_path, monkeypatch, seed):
+    """WRONG-67"""
+    monkeypatch.setattr(LocalCluster, "create", functools.partial(LocalCluster.create, sketch_seed=seed))
+    models = [create_model(seed) for _ in range(4)]
+
+    def train_worker(index):
+        model = models[index]
+        inputs, labels = create_samples(16_000, index + 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9, foreach=True)
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 12)
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=index) as worker:
+            for batch in worker.iterate(list(zip(inputs.split(32), labels.split(32), strict=True))):
+                take_step(model, optimizer, batch)
+
+    options = {"rounds": 12, "local_steps": 100, "deadline_seconds": 600, "algorithm": AlgorithmSettings()}
+    with start_cluster(tmp_path, models[0], worker_count=4, **options) as cluster:
+        run_workers(train_worker, 4)
+    inputs, labels = create_samples(4000, seed=100)
+    with torch.no_grad():
+        assert (models[0].eval()(inputs).argmax(1) == labels).float().mean() > 0.78
+
+
+def test_small_feature_of_the_data_keeps_its_offset():
+    layer = nn.BatchNorm1d(2)
+    layer.running_var[:] = torch.tensor([1, 1e4])
+    batch = 1 + torch.randn(500, 2, generator=torch.Generator().manual_seed(0)) * layer.running_var.sqrt()
+    batch_norm = FleetBatchNorm(nn.Sequential(layer, nn.Linear(2, 2)), 1)
+    for round_number in (2, 3):
+        batch_norm.begin_round(round_number, 0.1)
+        outputs = layer(batch)
+        batch_norm.finish_round(1, outer_momentum=0)
+    batch_norm.close()
+    assert outputs[:, 0].mean().item() == pytest.approx(1, abs=0.15)
