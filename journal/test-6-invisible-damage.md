@@ -11,3 +11,5 @@ since the test disables hedging.
 
 **Fix.** The setup repeats a write and the damage until the member serves the damaged value. The assertions are
 unchanged.
+
+`test_member_with_a_damaged_head_id_replaces_its_database` once waited in vain for its member to notice, presumably for the same reason. It now repeats its damage too.

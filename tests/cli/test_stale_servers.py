@@ -11,6 +11,7 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.topology import create_server_process
+from pullpush.server.commit_log.etcd_keys import encode_base64
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import (
     call_member,
@@ -135,12 +136,20 @@ def test_member_with_a_damaged_head_id_replaces_its_database(cluster):
     name, old_id = find_follower(cluster)
     path = cluster.config.get_data_directory(name) / "member/snap/db"
     attempt = head.commit.attempt.encode()
-    wait_until(lambda: attempt in path.read_bytes())
-    with path.open("r+b") as file:  # The member has the file mapped, so it sees the change.
+    peer = next(server.name for server in cluster.config.get_servers("etcd") if server.name != name)
+
+    def inject_damage():
+        """Returns whether the member has noticed. It can keep the intact value in memory until a later write."""
+        file.seek(0)
         for match in re.finditer(re.escape(attempt), file.read()):
             file.seek(match.start())
             file.write(b"x")
-    wait_for_message(cluster, name, "its database is damaged")
+        with contextlib.suppress(UnavailableError):
+            call_member(cluster, peer, "kv/put", {"key": encode_base64("later-write")})
+        return "its database is damaged" in read_log(cluster, name)
+
+    with path.open("r+b", buffering=0) as file:  # The member has this file mapped. Its next database is another file.
+        wait_until(inject_damage)
     check_rejoined_as_learner(cluster, name, old_id)
     check_run_continues(cluster, head)
 
