@@ -67,6 +67,8 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-23: old disks went on from before the round that `resume` had kept](loss-23-rounds-before-resume.md)
 - [LOSS-24: an automatic reset of etcd forked the run](loss-24-automatic-reset.md)
 - [LOSS-25: an overtaken `resume` counted again after a second lost disk](loss-25-overtaken-resume-and-empty-disk.md)
+- [LOSS-26: an old image of the first host committed through SQLite, beside etcd](loss-26-sqlite-beside-etcd.md)
+- [LOSS-27: a growth from one host left a majority of the replicas on it](loss-27-majority-on-the-first-host.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
 - [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
@@ -84,7 +86,6 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-21: Adagrad and RMSprop lose their steps for rare features](accuracy-21-rare-features.md)
 - [ACCURACY-23: the limits of WRONG-32 ruined Adam under label skew](accuracy-23-adam-limits.md)
 - [ACCURACY-24: a small last batch widened the window for good](accuracy-24-small-last-batch.md)
-- [The open accuracy bugs](accuracy-open.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -140,6 +141,9 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-63: replaced pretrained weights were taken for another seed](wrong-63-replaced-weights.md)
 - [WRONG-64: repeated rounds shorten the last ones](wrong-64-repeated-rounds.md)
 - [WRONG-65: a checkpoint from a warm-up's first position is taken for an assigned rate](wrong-65-warm-up-checkpoint.md)
+- [WRONG-66: a checkpoint with a tensor as its rate passed for an assigned rate](wrong-66-tensor-rate.md)
+- [WRONG-67: BatchNorm after a ReLU exported a model at chance](wrong-67-dead-channels.md)
+- [WRONG-70: a cut-off replica made `export` report damage after `resume`](wrong-70-given-up-records.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -151,6 +155,7 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-9: `init --template` ignored servers of an earlier release](security-9-old-servers-up.md)
 - [SECURITY-10: a new server's keys reached the workers of its host](security-10-server-on-worker-host.md)
 - [SECURITY-11: edits of a cluster file lost its revocations](security-11-shifted-revocations.md)
+- [SECURITY-12: an edited template gave the revoked machine a certificate](security-12-edited-template.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
@@ -216,7 +221,11 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-71 (open): a checkpoint from round 1 of a warm-up in rounds is refused](hang-71-warm-up-in-rounds.md)
 - [HANG-80: on busy cores, damage stayed unrepaired for minutes](hang-80-slow-scrub.md)
 - [HANG-90: handshakes for many slices never finished on busy cores](hang-90-handshake-collapse.md)
-- [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
+- [HANG-91: the first host started a second run, which stalled the real one](hang-91-second-run-after-growth.md)
+- [HANG-92: a blocked worker 0 blocked the resumption](hang-92-blocked-first-worker.md)
+- [HANG-93: a head with under 8 classes and a seed from the job id blocked the resumption](hang-93-narrow-head.md)
+- [HANG-94: a stored drift correction ended every restart](hang-94-stored-divergence.md)
+- [HANG-100: a checkpoint from round 2 was refused after a round at a rate of 0](hang-100-zero-rate-checkpoint.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
@@ -225,12 +234,15 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-6: the next night got the deadline of the one that had just ended](other-6-next-night-deadline.md)
 - [OTHER-20: a worker logged `resume` as a wrong download](other-20-resume-as-wrong-download.md)
 - [OTHER-21: a worker had less weight than its record says](other-21-unrecorded-tensor-weight.md)
+- [OTHER-22: the exporter exited between two runs and at a renewal of certificates](other-22-exporter-exits.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
 - [TEST-4: cluster and fault tests did not use the default settings](test-4-pinned-settings.md)
 - [TEST-5: platforms that were never run](test-5-untested-platforms.md)
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
+- [The open accuracy bugs](accuracy-open.md)
+- [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)
 - [Leads on the round's path that needed no change](round-path-leads.md)
 - [Leads about the PyTorch worker](worker-leads.md)

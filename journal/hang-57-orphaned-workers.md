@@ -11,6 +11,7 @@ end: see [HANG-68](hang-68-shared-daemon.md). That also spared a worker under `s
 
 **Rejected.** A subreaper finds orphans only while the launcher lives, and a control group needs privileges.
 
-**Cost and limits.** One or two scans of `/proc` per restart. An orphan that was started with a cleared environment is not found.
+**Cost and limits.** One or two scans of `/proc` per restart. An orphan that was started with a cleared environment is not found. The retester showed that a worker
+under `setsid` still survives if its wrapper dies before `Worker(...)`; an expected failure shows it.
 
 **Tests.** `test_orphan_of_a_killed_wrapper_*`, `test_worker_in_its_own_session_*` and `test_daemon_survives_*` in `tests/cli/test_launcher_faults.py`.

@@ -35,3 +35,9 @@ def test_edit_that_gives_one_of_several_hosts_a_majority_is_refused(tmp_path, ol
 )
 def test_other_edits_and_the_placement_of_an_earlier_release_are_accepted(tmp_path, old_hosts, new_hosts):
     assert len(load_edit(tmp_path, old_hosts, new_hosts).get_servers("replica")) == len(new_hosts)
+
+
+@pytest.mark.xfail(strict=True, reason="LOSS-27: only `check` reports a placement that no edit introduced")
+def test_existing_majority_on_one_of_several_hosts_is_refused(tmp_path):
+    with pytest.raises(ConfigError, match="2 of 3 replicas"):
+        load_edit(tmp_path, "xyx", "xyx")

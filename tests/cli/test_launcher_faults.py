@@ -296,6 +296,23 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
     assert (tmp_path / "killed").exists() and (tmp_path / "run" / "model.safetensors").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="HANG-57: before it creates its Worker, such a process looks like a daemon")
+def test_starting_worker_in_its_own_session_ends_with_its_wrapper(tmp_path):
+    process = ManagedProcess("worker", ["sh", "-c", "setsid sleep 60; true"], None)
+    process.collect_config_errors(tmp_path)
+    process.start()
+    wrapper = psutil.Process(process.pid)
+    orphan = wait_until(lambda: next((child for child in wrapper.children() if child.name() == "sleep"), None))
+    wrapper.kill()
+    process.wait()
+    process.kill()
+    try:
+        wait_until(lambda: not is_alive(orphan), 1)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            orphan.kill()
+
+
 def test_missed_deadline_is_detected_although_the_first_worker_is_revoked(tmp_path, monkeypatch):
     monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
     run = RunSettings(rounds=9, quorum=1, finish_by=datetime(2020, 1, 1, tzinfo=UTC))
