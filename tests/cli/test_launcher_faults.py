@@ -313,6 +313,16 @@ def test_starting_worker_in_its_own_session_ends_with_its_wrapper(tmp_path):
             orphan.kill()
 
 
+def test_guard_of_a_nested_launcher_lacks_the_outer_token(monkeypatch):
+    """OTHER-24"""
+    monkeypatch.setenv("PULLPUSH_PROCESS_TOKEN", "outer")
+    process = ManagedProcess("server", ["sleep", "60"], None)
+    process.start()
+    environment = wait_until(psutil.Process(os.getpgid(process.pid)).environ)
+    process.kill()
+    assert "PULLPUSH_PROCESS_TOKEN" not in environment
+
+
 def test_missed_deadline_is_detected_although_the_first_worker_is_revoked(tmp_path, monkeypatch):
     monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
     run = RunSettings(rounds=9, quorum=1, finish_by=datetime(2020, 1, 1, tzinfo=UTC))

@@ -167,6 +167,7 @@ class ManagedProcess:
                 stdin=_get_guard_pipe(),
                 stdout=pid_reader,
                 stderr=null,
+                env={name: value for name, value in os.environ.items() if name != _TOKEN_VARIABLE},
                 process_group=0,
             )
             try:
