@@ -5,13 +5,11 @@ although the others were a quorum.
 
 **Cause.** [HANG-66](hang-66-broken-first-worker.md) handled a worker 0 that exits during the comparison with round 0, but the wait had no timeout.
 
-**Fix.** For an unedited script, the launcher starts one more worker index after each interval, up to the number that the quorum can spare.
-If one has constructed its Worker at the end of an interval and worker 0 has not, the run resumes without the comparison, and says so. The interval
-is twice the time that the first launch's capture took, and at least 20 s. Every slow capture, in `init` too, prints what it waits for.
+**Open.** After 20 s, `run` and `init` print what they wait for, and go on waiting. Deleting `initial.safetensors` skips the comparison.
 
-**Not taken.** A plain timeout. A cold cache would skip the comparison, which brings back [WRONG-3](wrong-3-stale-initial-model.md).
+**Failed attempt.** The launcher started one more worker index after each interval, and skipped the comparison if one overtook worker 0.
+That killed scripts during their data preparation ([WRONG-75](wrong-75-killed-probe.md)), and was undone.
 
-**Cost.** Such a resumption starts at least 40 s late. `launch.json` has the optional key `capture_seconds`. A worker 0 that alone is two intervals
-late is not compared. A new run, an edited script and a run that failed before round 1 still wait, since they need worker 0's model.
+**Not taken.** A plain timeout. It kills the script too, and a cold cache would skip the comparison, which brings back [WRONG-3](wrong-3-stale-initial-model.md).
 
-**Tests.** `tests/cli/test_blocked_first_worker.py`.
+**Tests.** The expected failure in `tests/cli/test_blocked_first_worker.py`.

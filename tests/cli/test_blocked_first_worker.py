@@ -1,19 +1,26 @@
-"""A worker 0 that blocks before its Worker does not block a resumption, and a slow script is still compared."""
+"""A resumption waits for a slow worker 0, says so, and interrupts no worker's data preparation."""
 
-import json
 import os
 import subprocess
 import sys
 
+import pytest
+
 from tests.cli.commands import run_pullpush
 
 TRAINING_SCRIPT = """
-import os, time
+import os, pathlib, time
 import numpy as np
 import pullpush
 
 if os.environ["RANK"] in os.environ.get("BLOCKED_RANKS", ""):
-    time.sleep(3600)
+    time.sleep(float(os.environ.get("BLOCKED_SECONDS", 3600)))
+    pathlib.Path("unblocked").touch()
+if cache := os.environ.get("CACHE", "").format(**os.environ):
+    if not os.path.exists(cache):
+        with open(cache, "w") as file:
+            time.sleep(3)
+            file.write("complete")
 if os.environ["RANK"] == "0":
     time.sleep(float(os.environ.get("DELAY_SECONDS", 0)))
 with pullpush.ArrayWorker({"weight": np.full(4, float(os.environ.get("VALUE", 0)), "f")}) as worker:
@@ -24,38 +31,52 @@ with pullpush.ArrayWorker({"weight": np.full(4, float(os.environ.get("VALUE", 0)
 """
 SHORT_INTERVAL_LAUNCHER = """
 import runpy
-from pullpush.launcher.local import local_run
+from pullpush.launcher import initial_model
 
-local_run._MIN_PROBE_INTERVAL_SECONDS = 0.2
+initial_model._NOTICE_SECONDS = 0.2
+runpy.run_module("pullpush.cli", run_name="__main__")
+"""
+SHORT_TIMEOUT_LAUNCHER = """
+import runpy
+from pullpush.launcher.processes import ManagedProcess
+
+wait = ManagedProcess.wait
+ManagedProcess.wait = lambda self, timeout_seconds=None: wait(self, timeout_seconds and min(timeout_seconds, 0.5))
 runpy.run_module("pullpush.cli", run_name="__main__")
 """
 OPTIONS = ["--workers=3", "--quorum=1", "--rounds=5", "--local-steps=1", "--no-etcd", "--output-directory=out"]
 ARGUMENTS = ["run", *OPTIONS, sys.executable, "train.py"]
 
 
-def stop_and_resume_run(directory, capture_seconds=None, **variables):
+def stop_and_resume_run(directory, launcher=SHORT_INTERVAL_LAUNCHER, **variables):
     (directory / "train.py").write_text(TRAINING_SCRIPT)
     run_pullpush(*ARGUMENTS, cwd=directory, expected_code=2)
-    path = directory / "out" / "launch.json"
-    record = json.loads(path.read_text())
-    record.pop("capture_seconds", None)  # Earlier releases did not write it.
-    path.write_text(json.dumps(record | ({"capture_seconds": capture_seconds} if capture_seconds else {})))
-    command = [sys.executable, "-c", SHORT_INTERVAL_LAUNCHER, *ARGUMENTS]
+    command = [sys.executable, "-c", launcher, *ARGUMENTS]
     environment = os.environ | variables
     return subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True, timeout=180).stderr
 
 
+@pytest.mark.xfail(strict=True, reason="HANG-92: a blocked worker 0 is indistinguishable from one that prepares data")
 def test_run_resumes_without_workers_that_block_before_their_worker(tmp_path):
-    output = stop_and_resume_run(tmp_path, BLOCKED_RANKS="0,1", FAILING_ROUND="3")
+    variables = {"BLOCKED_RANKS": "0,1", "BLOCKED_SECONDS": "15", "FAILING_ROUND": "3"}
+    output = stop_and_resume_run(tmp_path, SHORT_TIMEOUT_LAUNCHER, **variables)
+    assert not (tmp_path / "unblocked").exists()
     assert "Resuming without comparing" in output
     assert "stopped in round 3" in output
 
 
-def test_slow_first_worker_is_compared_unless_another_overtakes_it(tmp_path):
+def test_slow_first_worker_is_compared(tmp_path):
     output = stop_and_resume_run(tmp_path, BLOCKED_RANKS="1,2", DELAY_SECONDS="1", VALUE="7")
     assert "Waiting for worker 0" in output
     assert "other initial values" in output
 
 
-def test_first_worker_that_was_slow_in_the_first_launch_is_compared(tmp_path):
-    assert "other initial values" in stop_and_resume_run(tmp_path, capture_seconds=90, DELAY_SECONDS="2", VALUE="7")
+def test_first_worker_that_is_slower_than_the_others_is_compared(tmp_path):
+    assert "other initial values" in stop_and_resume_run(tmp_path, DELAY_SECONDS="2", VALUE="7")
+
+
+@pytest.mark.parametrize("cache", ["{RANK}.cache", "shared.cache"])
+def test_comparison_leaves_no_partial_cache(tmp_path, cache):
+    output = stop_and_resume_run(tmp_path, SHORT_TIMEOUT_LAUNCHER, CACHE=cache, VALUE="7")
+    assert {path.read_text() for path in tmp_path.glob("*.cache")} == {"complete"}
+    assert "other initial values" in output

@@ -1,6 +1,5 @@
 """Produces the model of round 0: from the user's training command, from a file, or from both."""
 
-import contextlib
 import sys
 import tempfile
 from collections.abc import Mapping, Sequence
@@ -27,11 +26,7 @@ _PROCESS_GROUP_ADVICE = (
 
 
 def write_initial_model(
-    config: Config,
-    command: Sequence[str],
-    warm_start: Path | None,
-    environment: Mapping[str, str] | None = None,
-    probe_interval_seconds: float | None = None,
+    config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
 ) -> None:
     """Writes `run.initial_model`. The command gives the tensors and their kinds; `warm_start` replaces the values."""
     values: dict[str, Array] = {}
@@ -39,7 +34,7 @@ def write_initial_model(
     if warm_start:
         values, specs = load_model(warm_start)
     if command:
-        tensors, specs = _capture_model(config, command, environment or {}, probe_interval_seconds)
+        tensors, specs = _capture_model(config, command, environment or {})
         if not warm_start:
             values = tensors
     if specs is None:
@@ -111,40 +106,23 @@ def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], so
 
 
 def _capture_model(
-    config: Config, command: Sequence[str], environment: Mapping[str, str], probe_interval_seconds: float | None
+    config: Config, command: Sequence[str], environment: Mapping[str, str]
 ) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
-    """Runs the command as worker 0 up to the construction of its Worker, which saves the model and exits.
-
-    After each `probe_interval_seconds`, one more worker index starts. Raises ConfigError if one overtakes worker 0.
-    """
-    with tempfile.TemporaryDirectory(dir=config.path.parent) as directory, contextlib.ExitStack() as stack:
-
-        def start_capture(index: int) -> tuple[ManagedProcess, Path]:
-            name = f"initial-model-{index}" if index else "initial-model"
-            path = Path(directory) / f"{name}.safetensors"
-            local_indices = range(config.worker_count if index else 1)
-            variables = {**get_worker_environment(config, index, local_indices), **environment}
-            variables["PULLPUSH_INITIAL_MODEL_OUTPUT"] = str(path)
-            process = ManagedProcess(name, command, config.resolve_path("logs", f"{name}.log"), variables)
-            process.collect_config_errors(Path(directory))
-            stack.callback(process.kill)
+    """Runs the command as worker 0 up to the construction of its Worker, which saves the model and exits."""
+    with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
+        path = Path(directory) / "model.safetensors"
+        variables = {**get_worker_environment(config, 0, [0]), **environment}
+        variables["PULLPUSH_INITIAL_MODEL_OUTPUT"] = str(path)
+        process = ManagedProcess("initial-model", command, config.resolve_path("logs", "initial-model.log"), variables)
+        process.collect_config_errors(Path(directory))
+        try:
             process.start()
-            return process, path
-
-        process, path = start_capture(0)
-        if process.wait(probe_interval_seconds or _NOTICE_SECONDS) is None:
-            print(f"Waiting for worker 0 to construct its Worker; its output is in {process.log_path}", file=sys.stderr)
-        probe_paths: list[Path] = []
-        while process.is_running:
-            if not path.exists():
-                if any(probe_path.exists() for probe_path in probe_paths):
-                    raise ConfigError("worker 0 has not constructed its Worker, unlike a worker that started later")
-                # If these are all blocked too, the rest cannot reach the quorum.
-                if probe_interval_seconds and len(probe_paths) < config.worker_count - config.quorum:
-                    probe_paths.append(start_capture(len(probe_paths) + 1)[1])
-            process.wait(probe_interval_seconds)
-        exit_code = process.wait() or 0
-        stack.close()
+            if process.wait(_NOTICE_SECONDS) is None:
+                notice = f"Waiting for worker 0 to construct its Worker; its output is in {process.log_path}"
+                print(notice, file=sys.stderr)
+            exit_code = process.wait() or 0
+        finally:
+            process.kill()
         if not path.exists():
             problem = f"`{' '.join(command)}` {describe_exit(exit_code)} before it constructed a pullpush.Worker"
             if cause := process.read_config_error():

@@ -26,8 +26,6 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether a launch has trained since the output files were last written."""
     has_trained: bool = False
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
-    capture_seconds: float = 0.0
-    """How long the first launch took to write the initial model. Earlier releases did not record it."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":

@@ -36,7 +36,6 @@ from pullpush.storage.failure_file import FAILURE_FILE_NAME, OVERDUE_REASON, rea
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
 _EXIT_TIMEOUT_SECONDS = 600.0
-_MIN_PROBE_INTERVAL_SECONDS = 20.0
 _NEW_RUN_ADVICE = "for a new one, choose another --output-directory"
 
 
@@ -57,7 +56,6 @@ class LocalRun:
         options: LocalOptions,
         write_initial_model: Callable[[Config], None],
         shard_sizes: Sequence[float] | None = None,
-        capture_with_probes: Callable[[Config, float], None] | None = None,
     ) -> Iterator["LocalRun"]:
         """Resumes the run in the output directory if its servers were ever started, and otherwise creates it."""
         directory = options.directory
@@ -71,7 +69,7 @@ class LocalRun:
                     with LocalCluster.resume(update_config(config, options, record)) as cluster:
                         record = replace(record, finish_by=options.finish_by)
                         record.save(directory)
-                        _check_inputs(cluster.config, record, write_initial_model, capture_with_probes)
+                        _check_inputs(cluster.config, record, write_initial_model)
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
@@ -79,10 +77,7 @@ class LocalRun:
             record.save(directory)
             with create_cluster(options, shard_sizes) as cluster:
                 print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
-                started_at = time.monotonic()
                 write_initial_model(cluster.config)
-                record = replace(record, capture_seconds=time.monotonic() - started_at)
-                record.save(directory)
                 yield cls(cluster, record)
 
     def execute(self, workers: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
@@ -219,21 +214,8 @@ class LocalRun:
                 )
 
 
-def _check_inputs(
-    config: Config,
-    record: LaunchRecord,
-    write_initial_model: ModelWriter,
-    capture_with_probes: Callable[[Config, float], None] | None,
-) -> None:
+def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: ModelWriter) -> None:
     """Raises ConfigError if resuming would ignore a changed input. Restarts a run that has not trained instead."""
-
-    def write_compared_model(target: Config) -> None:
-        """An unedited script may skip the comparison, so it need not wait for a blocked worker 0."""
-        if capture_with_probes and not changed_paths:
-            capture_with_probes(target, max(_MIN_PROBE_INTERVAL_SECONDS, 2 * record.capture_seconds))
-        else:
-            write_initial_model(target)
-
     changed_paths = record.list_changed_inputs()
     if (warm_start := record.options["--initial-model"]) in changed_paths:
         raise ConfigError(f"this run started from an earlier version of {warm_start}; {_NEW_RUN_ADVICE}")
@@ -245,8 +227,8 @@ def _check_inputs(
     # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
     has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
     if _find_last_round(config) > 0:
-        check_initial_values(config, write_compared_model, is_edited=bool(changed_paths))
-    elif changed_paths or has_failed or find_changed_tensors(config, write_compared_model, is_edited=False):
+        check_initial_values(config, write_initial_model, is_edited=bool(changed_paths))
+    elif changed_paths or has_failed or find_changed_tensors(config, write_initial_model, is_edited=False):
         restart_untrained_run(config, write_initial_model)
 
 

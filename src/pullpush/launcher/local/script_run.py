@@ -14,10 +14,10 @@ def run_script(options: LocalOptions, command: Sequence[str]) -> dict[str, Any]:
     """Runs or resumes the run, and returns its summary."""
     environment = {"PULLPUSH_SEED": str(options.seed)}
 
-    def capture_initial_model(config: Config, probe_interval_seconds: float | None = None) -> None:
-        write_initial_model(config, command, options.warm_start, environment, probe_interval_seconds)
+    def capture_initial_model(config: Config) -> None:
+        write_initial_model(config, command, options.warm_start, environment)
 
-    with LocalRun.open(options, capture_initial_model, capture_with_probes=capture_initial_model) as run:
+    with LocalRun.open(options, capture_initial_model) as run:
         processes = create_worker_processes(run.config, range(options.worker_count), command, run.cluster.log_directory)
         for process in processes:
             process.environment |= environment
