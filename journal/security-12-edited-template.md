@@ -8,6 +8,7 @@
 **Fix.** It also covers templates, and the revocations that the run stored. Those are permanent, so the remedy is to undo the edit and make it
 in the next run's file. `init` of the run's own file refuses too: it would give the machine another worker's key, and overwrite the bundles that
 show the edit. A template without bundles is refused if it has revocations and fewer workers than its archive or summary.
+[SECURITY-13](security-13-ignored-bundles.md) covers bundles that the run ignored, and edits that also change the key.
 
 **Not taken.** Translating the indices, because an operator who has already corrected `run.revoked_workers` mixes two numberings.
 

@@ -11,6 +11,7 @@ import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
+from pullpush.launcher.deploy.revocations import find_run_worker_count
 from pullpush.transport.credentials import record_revocations
 from tests.cli.commands import reserve_port_range
 from tests.inspection.commands import run_command
@@ -93,3 +94,45 @@ def test_edited_cluster_file_of_an_archive_is_refused(tmp_path, hosts):
     set_worker_hosts(path, hosts)
     with pytest.raises(ConfigError, match="undo the edit"):
         create_next_run(tmp_path, path)
+
+
+UNKNOWN_WORKER_COUNT = pytest.mark.xfail(strict=True, reason="SECURITY-13: no summary, archive or server has the count")
+
+
+@pytest.mark.parametrize("revoked_index", [0, 1])
+@pytest.mark.parametrize("missing", [None, "bundle", pytest.param("summary", marks=UNKNOWN_WORKER_COUNT)])
+def test_bundles_that_the_run_ignored_do_not_define_its_indices(tmp_path, template, revoked_index, missing):
+    set_worker_hosts(template, HOSTS[1:])
+    run_command("init", template)
+    record_revocations(Config.load(template), [revoked_index])
+    if missing != "summary":
+        template.with_name("summary.json").write_text(json.dumps({"workers": 4, "revoked": [revoked_index]}))
+    if missing == "bundle":
+        shutil.rmtree(template.with_name("bundles") / HOSTS[0])
+    with pytest.raises(ConfigError, match="undo the edit"):
+        create_next_run(tmp_path, template)
+    set_worker_hosts(template, HOSTS)
+    assert create_next_run(tmp_path, template) == set(HOSTS) - {HOSTS[revoked_index]}
+    run_command("init", template)
+
+
+def test_worker_count_is_read_from_the_servers_without_a_summary(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=3, quorum=1), worker_count=4) as cluster:
+        with pullpush.Client(cluster.config.path) as client:
+            client.get_head()
+        assert find_run_worker_count(cluster.config) == 4
+
+
+@pytest.mark.parametrize("remaining_index", [1, 2])
+def test_readmission_together_with_a_shift_is_refused(template, remaining_index):
+    def init_with_revocations(*indices):
+        document = Config.load(template).document
+        replace(document, run=replace(document.run, revoked_workers=indices)).save(template)
+        run_command("init", template)
+
+    init_with_revocations(1, 2)
+    set_worker_hosts(template, HOSTS[1:])
+    with pytest.raises(ConfigError, match=r"set it to \[0, 1\]"):
+        init_with_revocations(remaining_index)
+    init_with_revocations(0, 1)
+    init_with_revocations(remaining_index - 1)

@@ -75,7 +75,7 @@ class ClusterPlan:
             if config.run.finish_by:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
         _claim_credentials(config)
-        _check_revoked_indices(config)
+        _check_revoked_indices(config, is_template=False)
         _check_replica_placement(config)
         return config
 
@@ -107,8 +107,9 @@ class ClusterPlan:
         config = Config.load(template)
         document = config.document
         revoked = tuple(sorted(find_revoked_workers(config)))
-        _check_revoked_indices(config)
-        if revoked and not _load_newest_bundle(config) and config.worker_count < find_run_worker_count(config):
+        _check_revoked_indices(config, is_template=True)
+        run_worker_count = find_run_worker_count(config) if revoked else 0
+        if config.worker_count < run_worker_count and not _load_newest_bundle(config, run_worker_count):
             raise ConfigError(
                 f"{template} has fewer workers than its run, so the revoked indices {list(revoked)} may name other "
                 f"machines now; {_SHIFT_REMEDY}"
@@ -167,16 +168,20 @@ def _claim_credentials(config: Config) -> None:
         )
 
 
-def _load_newest_bundle(config: Config) -> Config | None:
-    """Returns the cluster file as of the last `init`, unless the bundles are missing or damaged."""
+def _load_newest_bundle(config: Config, worker_count: int | None = None) -> Config | None:
+    """Returns the cluster file as of the last `init`, unless the bundles are missing or damaged.
+
+    If `worker_count` is given, only bundles with that many workers count.
+    """
     paths = config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}")
     try:  # A host that left the file keeps an older bundle.
-        return max(map(Config.load, paths), key=lambda version: version.run.revision or 0, default=None)
+        versions = [version for version in map(Config.load, paths) if worker_count in (None, version.worker_count)]
+        return max(versions, key=lambda version: version.run.revision or 0, default=None)
     except ConfigError:  # `init` replaces a damaged bundle.
         return None
 
 
-def _check_revoked_indices(config: Config) -> None:
+def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
     """Raises ConfigError if an edit of `[[workers]]` since the last `init` has moved the revoked indices."""
 
     def list_workers(version: Config) -> list[tuple[str, int]]:
@@ -194,6 +199,12 @@ def _check_revoked_indices(config: Config) -> None:
     if not (previous := _load_newest_bundle(config)):
         return
     old_workers, new_workers = list_workers(previous), list_workers(config)
+    if is_template or new_workers[: len(old_workers)] != old_workers:
+        run_worker_count = find_run_worker_count(config)
+        if previous.worker_count < run_worker_count:  # The run ignored that version, and kept the earlier indices.
+            if not (previous := _load_newest_bundle(config, run_worker_count)):
+                return
+            old_workers = list_workers(previous)
     if new_workers[: len(old_workers)] == old_workers:
         return
     # The run's own revocations are permanent, so no value of run.revoked_workers can move them.
@@ -202,11 +213,16 @@ def _check_revoked_indices(config: Config) -> None:
             f"{config.path}: the worker indices have shifted, so the run's revoked indices {sorted(run_revocations)} "
             f"name other machines than in {previous.path}; {_SHIFT_REMEDY}"
         )
-    shifted = find_shifted_indices(config.revoked_workers)
+    shifted = find_shifted_indices(previous.revoked_workers)
     if shifted is not None and previous.revoked_workers == config.revoked_workers:
         raise ConfigError(
             f"{config.path}: the edit of [[workers]] has shifted the worker indices, so run.revoked_workers = "
             f"{sorted(config.revoked_workers)} names other machines now; set it to {shifted}"
+        )
+    if shifted and not config.revoked_workers.issuperset(shifted):
+        raise ConfigError(
+            f"{config.path}: the edit of [[workers]] has shifted the worker indices, and run.revoked_workers omits a "
+            f"revoked machine; set it to {shifted} and run `init`, then readmit workers in a second edit"
         )
 
 

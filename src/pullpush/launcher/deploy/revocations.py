@@ -59,12 +59,15 @@ def find_run_revocations(config: Config) -> frozenset[int]:
 
 
 def find_run_worker_count(config: Config) -> int:
-    """Returns the worker count of the archive or the summary beside the cluster file, or 0 if it is unknown."""
+    """Returns the worker count of the archive or summary beside the cluster file, or of the servers; 0 if unknown."""
     store = Store(config.path.parent)
     if store.rounds_directory.is_dir() and (head := store.find_record(store.find_last_round())) and head.membership:
         return sum(count for _, count in head.membership.site_runs)
     with contextlib.suppress(FileNotFoundError, ValueError):
         return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).workers
+    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
+        if membership := client.get_head().membership:
+            return membership.worker_count
     return 0
 
 

@@ -1,0 +1,21 @@
+# SECURITY-13: two more edits moved a revocation to another machine
+
+**Found by** the retester of the operator's tools. In both cases the revoked machine got another worker's certificate.
+
+1. The operator deleted a `[[workers]]` entry, ran `init`, and then `revoke`. `init --template` accepted that file and, as a regression from
+   [SECURITY-12](security-12-edited-template.md), refused the restored one.
+2. One edit removed an index from `run.revoked_workers` and deleted an entry.
+
+**Cause.** The newest bundle was taken for the run's numbering, although the run ignored it. Any change of the key skipped the check.
+
+**Fix.** If the newest bundle has fewer workers than the run's archive, summary or servers, the comparison uses an older bundle with the run's count;
+the deleted host usually keeps one. Without one, a template with revocations and too few workers is refused. An edit that shifts the key's
+indices must keep every remaining revoked machine in the key.
+
+**Not taken.** Refusing the first `init`: with stopped servers it cannot know whether the run has started.
+
+**Cost.** Without a summary or an archive, up to two more queries to the servers. Readmitting a worker and shifting indices take two edits.
+
+**Open.** With no summary, no archive and stopped servers, the run's worker count is unknown, and case 1 remains.
+
+**Tests.** The last three in `tests/cli/test_shifted_revocations.py`, with an expected failure for the open case.
