@@ -6,6 +6,7 @@
 
 **Fix.** In that case each matrix, old and new, must pass one of two tests: its largest magnitude is just under the bound of PyTorch's default
 or Xavier's uniform initializer, or both its smallest and its largest singular value are those of independent values.
+Since [WRONG-76](wrong-76-multi-label-head.md), the second test also limits the scale. The figures below predate that, and cover no multi-label head.
 
 **Not taken.** Lowering the minimum side. The largest singular value of one row never shows training, which would bring back WRONG-63.
 

@@ -42,3 +42,23 @@ def test_narrow_heads_that_were_trained_on_other_labels_are_not_resampled(class_
 @pytest.mark.xfail(strict=True, reason="HANG-93: one row of normal values cannot be told from a trained row")
 def test_single_row_with_a_normal_initializer_is_resampled():
     assert is_resampled(create_head(1, (1, 128), "normal"), create_head(0, (1, 128), "normal"))
+
+
+def train_multi_label_head(seed, weight_decay):
+    generator = np.random.default_rng(seed)
+    weight = generator.uniform(-(128**-0.5), 128**-0.5, (4, 128))
+    features = generator.standard_normal((256, 128))
+    labels = features @ generator.standard_normal((128, 4)) > 0
+    for _ in range(200):
+        probabilities = 1 / (1 + np.exp(-features @ weight.T))
+        weight -= 0.5 * ((probabilities - labels).T @ features / len(features) + weight_decay * weight)
+    return {"weight": weight.astype("f")}
+
+
+SMALL_WEIGHTS = pytest.mark.xfail(strict=True, reason="WRONG-76: these weights are distributed like initial ones")
+
+
+@pytest.mark.parametrize("weight_decay", [0, pytest.param(0.2, marks=SMALL_WEIGHTS)])
+def test_trained_multi_label_heads_are_not_resampled(weight_decay):
+    initial, *others = (train_multi_label_head(seed, weight_decay) for seed in range(6))
+    assert not any(is_resampled(other, initial) for other in others)

@@ -29,6 +29,8 @@ _MAX_SINGULAR_VALUE = 1.2
 _MIN_NARROW_SAMPLE_SIZE = 16
 _SINGULAR_VALUE_MARGIN = 1.0
 """For m x n independent values of variance 1, the singular values lie within about sqrt(m) of sqrt(n)."""
+_MAX_INITIAL_DEVIATION = 1.2
+"""In units of the standard deviation of Kaiming's initializer, sqrt(2 / fan_in)."""
 _FALSE_REFUSAL_PROBABILITY = 1e-5
 _BFLOAT16_ERROR = 2**-8
 
@@ -149,6 +151,8 @@ def _has_independent_rows(matrix: Array) -> bool:
     row_count, column_count = rows.shape
     if row_count < 2 or column_count < _MIN_SAMPLE_SIZE or not rows.std():
         return False
+    if rows.std() > _MAX_INITIAL_DEVIATION * math.sqrt(2 / matrix.shape[1]):
+        return False  # Training on independent sigmoid labels leaves the rows independent, but enlarges them.
     singular_values = np.linalg.svd((rows - rows.mean()) / rows.std(), compute_uv=False)
     deviation = np.abs(singular_values - math.sqrt(column_count)).max()
     return bool(deviation <= math.sqrt(row_count) + _SINGULAR_VALUE_MARGIN)
