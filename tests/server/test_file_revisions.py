@@ -137,3 +137,15 @@ def test_edit_is_read_again_after_a_failed_read(config, monkeypatch):
         return await asyncio.wait_for(anext(config_reload.watch_cluster_file(config)), 10)
 
     assert asyncio.run(read_next_config()).worker_count == config.worker_count + 1
+
+
+def test_addition_to_revoked_workers_is_ignored_and_reported_until_the_revocation(config):
+    committed = Membership.from_config(replace_run(config, quorum=4, revoked_workers=(1,)))
+    edited = replace_run(config, quorum=5, revoked_workers=(1, 4), revision=2)
+    view = create_view(edited, [edited] * 3)
+    planned, problem = plan_membership(committed, view)
+    assert (planned.revoked_workers, planned.quorum) == ((1,), 5)
+    assert "workers [4] are not revoked" in problem
+    assert plan_membership(planned, view) == (planned, problem)
+    statuses = {name: replace(status, revoked=frozenset({4})) for name, status in view.statuses.items()}
+    assert plan_membership(planned, ReplicaView(edited, statuses)) == (planned, None)

@@ -24,6 +24,10 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
         return MembershipPlan(committed, disagreement if view.has_majority() else None)
     version = find_file_version(view, proposed, known_version)
     adopted = msgspec.structs.replace(proposed, file_version=version or committed.file_version)
+    # The next leader would revoke these without the quorum check of `pullpush revoke`.
+    if added_indices := set(proposed.revoked_workers).difference(committed.revoked_workers):
+        revoked_workers = tuple(index for index in proposed.revoked_workers if index not in added_indices)
+        adopted = msgspec.structs.replace(adopted, revoked_workers=revoked_workers)
     # The formula can fall as workers are added. Release 0.1.0 did not store whether a quorum is the default.
     is_upgrade_with_workers = committed.file_version is None and proposed.worker_count > committed.worker_count
     if proposed.has_default_quorum and (committed.has_default_quorum or is_upgrade_with_workers):
@@ -46,6 +50,12 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     if differing := sorted(name for name, status in view.ready.items() if status.proposed_membership != proposed):
         difference = "has other workers, replicas, quorum or deadlines than the run"
         return MembershipPlan(adopted, f"the cluster file of {', '.join(differing)} {difference}")
+    if unrevoked := added_indices - view.revoked:
+        return MembershipPlan(
+            adopted,
+            f"workers {sorted(unrevoked)} are not revoked: additions to run.revoked_workers are ignored once the run "
+            "has started; use `pullpush revoke`",
+        )
     return MembershipPlan(adopted)
 
 
