@@ -151,7 +151,15 @@ class Client:
         timings = self._reader.get_timings()
         revoked = self.get_revoked_workers()
         write_archive(
-            store, self._reader.run_read, slicing, records, timings, cluster_file, self._replay_round, revoked
+            store,
+            self._reader.run_read,
+            slicing,
+            records,
+            timings,
+            cluster_file,
+            self._replay_round,
+            revoked,
+            self.config,
         )
         return records[-1]
 

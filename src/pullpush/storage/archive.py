@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.config import CLUSTER_FILE_NAME
+from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import write_durably
 from pullpush.protocol.records import Commit, Record, RoundTimings
@@ -44,6 +44,7 @@ def write_archive(
     cluster_file: Path,
     replay_round: Callable[[int], ModelState],
     revoked: Collection[int],
+    last_valid_config: Config | None,
 ) -> None:
     """Copies each of `records` that is missing or damaged in `store`, and the files beside `cluster_file`.
 
@@ -76,7 +77,7 @@ def write_archive(
     index = ArchiveIndex(round=head.round, model_hash=head.model_hash, revoked=tuple(sorted(revoked)))
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
     if cluster_file.exists():
-        write_durably(store.directory / CLUSTER_FILE_NAME, [cluster_file.read_bytes()])
+        _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config)
     _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number <= index.round])
@@ -173,6 +174,20 @@ def _is_round_intact(store: Store, slicing: Slicing, record: Record) -> bool:
     except IntegrityError:
         return False
     return True
+
+
+def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None) -> None:
+    """Copies `source`. If it is invalid, writes `last_valid_config` instead, or else keeps an existing `target`."""
+    content = source.read_bytes()
+    try:
+        Config.load(source)
+        is_valid = source.read_bytes() == content  # An editor may have saved it between the reads.
+    except ConfigError:
+        is_valid = False
+    if not is_valid and last_valid_config:
+        last_valid_config.document.save(target)
+    elif is_valid or not target.exists():
+        write_durably(target, [content])
 
 
 def _merge_lines(source: Path, target: Path) -> None:
