@@ -165,3 +165,13 @@ def test_labels_show_the_fixed_order_of_an_augmented_stream(options):
 def test_stream_that_consumes_a_queue_is_not_skipped():
     loader = DataLoader(LabeledStream(iter(VALUES)), 10)
     assert next(repeat_batches(loader, 0, 15))["label"].tolist() == VALUES[20:30]
+
+
+def test_stream_of_sparse_batches_resumes():
+    """HANG-95"""
+
+    class SparseStream:
+        def __iter__(self):
+            yield torch.eye(3).to_sparse(), torch.rand(3)
+
+    assert next(repeat_batches(SparseStream(), 0, 5))[0].is_sparse

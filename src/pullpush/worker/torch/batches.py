@@ -121,6 +121,8 @@ def _have_equal_labels(first: Any, second: Any) -> bool:
         return any(map(_have_equal_labels, first.values(), second.values()))
     if isinstance(first, list | tuple) and isinstance(second, list | tuple):
         return any(map(_have_equal_labels, first, second))
+    if isinstance(first, torch.Tensor) and (first.layout != torch.strided or first.is_nested):
+        return False
     is_batched = isinstance(first, torch.Tensor | np.ndarray) and first.ndim > 0
     return is_batched and _are_equal(first, second) and not _are_equal(first[1:], first[:-1])
 
