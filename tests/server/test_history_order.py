@@ -49,6 +49,18 @@ def test_two_records_of_one_round_are_ordered_by_the_log_and_not_by_their_times(
         ReplicaView(cluster.config, statuses).check_history()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-96: the first decision's rounds count again")
+def test_rounds_that_an_earlier_resume_gave_up_do_not_overtake_a_later_one(cluster):
+    first, second = Resumption(10, 2, 0, frozenset()), Resumption(20, 3, 10, frozenset({10}))
+    head = replace(RECORDS[3], generation=first.generation)
+    statuses = {
+        "replica-0": ReplicaStatus(head, True, None, 0, resumption=second, held_generations=(10, 20)),
+        "replica-1": ReplicaStatus(head, True, None, 0, resumption=second),  # It lost its holds with its disk.
+        "replica-2": ReplicaStatus(RECORDS[5], False, None, 0),
+    }
+    assert ReplicaView(cluster.config, statuses).overtaken_generations == set()
+
+
 def test_decision_of_an_earlier_release_still_gives_up_its_rounds(tmp_path):
     content = b'{"revoked":[3],"resumption":{"generation":1700000900,"last_round":4,"head_generation":1700000000}}'
     write_checked(tmp_path / "decisions", [content])
