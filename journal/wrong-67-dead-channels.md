@@ -11,6 +11,7 @@ So does a whole layer if its means are positive, as after a ReLU, and over 15% o
 A layer that precedes all other modules with parameters is exempt, since its channels are features of the data.
 
 Fourteen IID runs with means of 2 and 4 now end within 0.5 points of plain BatchNorm, and six runs with skewed labels 2 to 22 points above it. The rule was chosen on those runs.
+Ten IID runs on new seeds ended at most 0.7 below.
 
 **Failed attempts.**
 

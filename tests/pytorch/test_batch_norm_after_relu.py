@@ -50,11 +50,14 @@ def test_final_model_is_accurate_in_evaluation_mode(tmp_path, monkeypatch, seed)
         assert (models[0].eval()(inputs).argmax(1) == labels).float().mean() > 0.78
 
 
-def test_small_feature_of_the_data_keeps_its_offset():
-    layer = nn.BatchNorm1d(2)
-    layer.running_var[:] = torch.tensor([1, 1e4])
-    batch = 1 + torch.randn(500, 2, generator=torch.Generator().manual_seed(0)) * layer.running_var.sqrt()
-    batch_norm = FleetBatchNorm(nn.Sequential(layer, nn.Linear(2, 2)), 1)
+@pytest.mark.parametrize(("first_module", "mean"), [(nn.Identity(), 1), (nn.Embedding(2, 2), 1), (nn.Linear(2, 2), 0)])
+def test_small_feature_of_the_data_keeps_its_offset(first_module, mean):
+    """ACCURACY-25"""
+    layer = nn.BatchNorm1d(3)
+    layer.running_mean[:] = mean
+    layer.running_var[:] = torch.tensor([1, 1, 1e4])
+    batch = mean + 1 + torch.randn(500, 3, generator=torch.Generator().manual_seed(0)) * layer.running_var.sqrt()
+    batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 1)
     for round_number in (2, 3):
         batch_norm.begin_round(round_number, 0.1)
         outputs = layer(batch)

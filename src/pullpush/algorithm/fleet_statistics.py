@@ -35,6 +35,8 @@ MAX_SPARSE_FRACTION = 0.15
 """If more of a rectified layer's channels are that small, all of its channels train as in plain BatchNorm."""
 MIN_RECTIFIED_RATIO = 0.9
 """A layer is rectified if the sum of its committed means exceeds this fraction of the sum of their absolute values."""
+MIN_RECTIFIED_MEAN = 0.1
+"""That sum must also exceed this fraction of the sum of the deviations."""
 MIN_WINDOW_VALUE_COUNT = 64
 """Statistics from fewer values per channel are so noisy that a deep network diverges on them."""
 OFFSET_RATE = 0.3
@@ -168,6 +170,9 @@ class FleetStatistics:
         means, deviations = self._committed[0], np.exp(self._committed[1])
         is_sparse: NDArray[np.bool_] = deviations < SPARSE_DEVIATION_FRACTION * self._average_by_layer(deviations)
         is_rectified = self._average_by_layer(means) > MIN_RECTIFIED_RATIO * self._average_by_layer(np.abs(means))
+        is_rectified &= self._average_by_layer(means - MIN_RECTIFIED_MEAN * deviations) > 0
+        # One large feature can set the mean. Only a rectified layer can have a dead channel as its median.
+        is_sparse &= is_rectified | (deviations < SPARSE_DEVIATION_FRACTION * self._compute_layer_medians(deviations))
         is_sparse |= is_rectified & (self._average_by_layer(is_sparse) > MAX_SPARSE_FRACTION)
         is_sparse &= self._layer_indices >= self.input_layer_count
         return is_sparse
@@ -225,8 +230,11 @@ class FleetStatistics:
 
     def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
         """Raises each channel's peak to the median absolute value of its layer."""
-        parts = np.split(np.abs(values), np.flatnonzero(np.diff(self._layer_indices)) + 1)
-        np.fmax(peaks, np.array([np.median(part) for part in parts])[self._layer_indices], out=peaks)
+        np.fmax(peaks, self._compute_layer_medians(np.abs(values)), out=peaks)
+
+    def _compute_layer_medians(self, values: Doubles) -> Doubles:
+        parts = np.split(values, np.flatnonzero(np.diff(self._layer_indices)) + 1)
+        return np.array([np.median(part) for part in parts])[self._layer_indices]
 
     def discard_unfit_buffers(self, batch_counts: Doubles) -> bool:
         """Call after the round's first `record`. Returns whether to undo the steps so far and begin the round again.
