@@ -86,6 +86,7 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-21: Adagrad and RMSprop lose their steps for rare features](accuracy-21-rare-features.md)
 - [ACCURACY-23: the limits of WRONG-32 ruined Adam under label skew](accuracy-23-adam-limits.md)
 - [ACCURACY-24: a small last batch widened the window for good](accuracy-24-small-last-batch.md)
+- [ACCURACY-25: one large input column made the others look dead](accuracy-25-small-features.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -144,6 +145,8 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-66: a checkpoint with a tensor as its rate passed for an assigned rate](wrong-66-tensor-rate.md)
 - [WRONG-67: BatchNorm after a ReLU exported a model at chance](wrong-67-dead-channels.md)
 - [WRONG-70: a cut-off replica made `export` report damage after `resume`](wrong-70-given-up-records.md)
+- [WRONG-75: a slow resumption left a partial data cache](wrong-75-killed-probe.md)
+- [WRONG-76: a replaced multi-label head passed for another seed](wrong-76-multi-label-head.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -156,6 +159,7 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-10: a new server's keys reached the workers of its host](security-10-server-on-worker-host.md)
 - [SECURITY-11: edits of a cluster file lost its revocations](security-11-shifted-revocations.md)
 - [SECURITY-12: an edited template gave the revoked machine a certificate](security-12-edited-template.md)
+- [SECURITY-13: two more edits moved a revocation to another machine](security-13-ignored-bundles.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
@@ -225,7 +229,10 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-92: a blocked worker 0 blocked the resumption](hang-92-blocked-first-worker.md)
 - [HANG-93: a head with under 8 classes and a seed from the job id blocked the resumption](hang-93-narrow-head.md)
 - [HANG-94: a stored drift correction ended every restart](hang-94-stored-divergence.md)
+- [HANG-95: a stream of sparse batches crashed each restart](hang-95-sparse-batches.md)
+- [HANG-96: rounds that one `resume` gave up overtook the next](hang-96-second-resume.md)
 - [HANG-100: a checkpoint from round 2 was refused after a round at a rate of 0](hang-100-zero-rate-checkpoint.md)
+- [HANG-101: an edit of `run.revoked_workers` paused the run at the next failover](hang-101-edited-revocations.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
@@ -235,6 +242,8 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-20: a worker logged `resume` as a wrong download](other-20-resume-as-wrong-download.md)
 - [OTHER-21: a worker had less weight than its record says](other-21-unrecorded-tensor-weight.md)
 - [OTHER-22: the exporter exited between two runs and at a renewal of certificates](other-22-exporter-exits.md)
+- [OTHER-23: `Client.archive` copied an invalid cluster file over a valid one](other-23-invalid-archived-file.md)
+- [OTHER-24: the servers of a nested launcher outlived it](other-24-nested-launcher.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
