@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from base64 import b64decode
 
 import msgspec
 import pytest
@@ -11,7 +12,7 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.topology import create_server_process
-from pullpush.server.commit_log.etcd_keys import encode_base64
+from pullpush.server.commit_log.etcd_keys import HEAD_ID_KEY, encode_base64
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import (
     call_member,
@@ -139,17 +140,21 @@ def test_member_with_a_damaged_head_id_replaces_its_database(cluster):
     peer = next(server.name for server in cluster.config.get_servers("etcd") if server.name != name)
 
     def inject_damage():
-        """Returns whether the member has noticed. It can keep the intact value in memory until a later write."""
+        """Returns whether the member serves the damage. It can keep the intact value in memory until a later write."""
         file.seek(0)
         for match in re.finditer(re.escape(attempt), file.read()):
             file.seek(match.start())
             file.write(b"x")
         with contextlib.suppress(UnavailableError):
+            entries = call_member(cluster, name, "kv/range", {"key": HEAD_ID_KEY}).get("kvs", [])
+            if any(attempt not in b64decode(entry["value"]) for entry in entries):
+                return True
             call_member(cluster, peer, "kv/put", {"key": encode_base64("later-write")})
         return "its database is damaged" in read_log(cluster, name)
 
     with path.open("r+b", buffering=0) as file:  # The member has this file mapped. Its next database is another file.
         wait_until(inject_damage)
+    wait_for_message(cluster, name, "its database is damaged")
     check_rejoined_as_learner(cluster, name, old_id)
     check_run_continues(cluster, head)
 
