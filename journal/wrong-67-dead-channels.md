@@ -15,6 +15,7 @@ Ten IID runs on new seeds ended at most 0.7 below.
 
 **Failed attempts.**
 
+- A restarted worker still calibrated such channels on the committed buffers, and 5 of the retester's 9 runs with a restart failed. Without that calibration, 18 of 18 hold.
 - The rule for single channels alone held at a mean of 1, but 5 of those 14 runs failed. So did 7 with a fraction of 0.5, and 4 with a layer weight that falls gradually.
 - Making every rectified layer plain as soon as one qualifies cost up to 20 points under skew.
 - Without the exemption, a feature that only one worker measures was lost: 65% instead of 80%.

@@ -64,3 +64,16 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean):
         batch_norm.finish_round(1, outer_momentum=0)
     batch_norm.close()
     assert outputs[:, 0].mean().item() == pytest.approx(1, abs=0.15)
+
+
+def test_restarted_worker_does_not_amplify_a_dead_channel_that_fires():
+    layer = nn.BatchNorm1d(8)
+    layer.running_mean[1:] = 1
+    layer.running_var[0] = 0
+    batch = 1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0))
+    batch_norm = FleetBatchNorm(nn.Sequential(nn.Linear(8, 8), nn.ReLU(), layer), 5)
+    batch_norm.begin_round(3, 0.1)
+    for step_count in (1, 2):
+        assert layer(batch)[:, 0].square().mean().item() == pytest.approx(1, abs=0.01)
+        assert not batch_norm.record_steps(step_count)
+    batch_norm.close()

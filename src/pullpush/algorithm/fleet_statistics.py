@@ -217,7 +217,7 @@ class FleetStatistics:
         np.copyto(self._end, statistics, where=is_finite)
         np.copyto(self._start, statistics, where=is_start)
         # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
-        np.copyto(self._anchors, self._measure_offsets(), where=is_first & self._is_calibrating)
+        np.copyto(self._anchors, self._measure_offsets(), where=is_first & self._is_calibrating & ~self._is_sparse)
         np.copyto(self._offsets, self._anchors, where=self._is_calibrating)
         if is_start.any():
             reference = np.where(self._is_initial, self._start, self._committed)
@@ -315,8 +315,8 @@ class FleetStatistics:
         )
         np.maximum(weights, 1 - MAX_MEAN_SENSITIVITY / sensitivities, out=weights)
         weights[self._is_initial | self._get_is_off_center() | (self._round_number < self._fallback_end)] = 1
-        weights[self._is_sparse] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
+        weights[self._is_sparse] = 1
         return weights
 
     def _get_step_fractions(self) -> Doubles:
