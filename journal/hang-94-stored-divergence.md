@@ -11,6 +11,9 @@ exits on a NaN loss did so at every restart, and the run stalled.
 
 **Rejected, on paper.** A limit on the correction's norm would have to guess at what size a model diverges.
 
+**Open.** In 2 of the retester's 4 runs, the script exited six or more times over several rounds. Presumably a restart survives one round and stores
+another bad correction. `test_clipped_update_does_not_enlarge_the_correction` is expected to fail.
+
 **Cost.** A worker that restarts three times without an included round relearns its correction.
 
 **Test.** `test_correction_that_ends_each_restart_is_loaded_once`. The other tests of that file now load from a copy, with the same assertions.

@@ -106,3 +106,17 @@ def test_correction_that_ends_each_restart_is_loaded_once(tmp_path):
         correction[:] = 0
         CorrectionFiles(tmp_path, "run", 0, correction).load_correction(2)
         np.testing.assert_allclose(correction, expected, rtol=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-94: the correction takes the unclipped update")
+def test_clipped_update_does_not_enlarge_the_correction(tmp_path):
+    def train_worker(index):
+        with ArrayWorker(TENSORS, cluster.config.path, index=index) as worker:
+            worker.begin_round()
+            worker.parameters += 1 if index else 1e6
+            worker.finish_round(10, 1.0)
+            return np.abs(worker.correction).max()
+
+    run = RunSettings(rounds=5, local_steps=10, quorum=4)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=4) as cluster, ThreadPoolExecutor(4) as executor:
+        assert max(executor.map(train_worker, range(4))) < 100
