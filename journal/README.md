@@ -245,6 +245,7 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-23: `Client.archive` copied an invalid cluster file over a valid one](other-23-invalid-archived-file.md)
 - [OTHER-24: the servers of a nested launcher outlived it](other-24-nested-launcher.md)
 - [OTHER-25: with aiohttp 3.14.1, `get_status` reported a healthy leader as unreachable](other-25-false-read-timeouts.md)
+- [OTHER-26: `get_head` raised IndexError when a record vanished](other-26-vanished-record.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
