@@ -22,3 +22,20 @@ def test_record_that_is_removed_between_two_listings_is_a_transient_error(tmp_pa
     store = ShrinkingStore(shutil.copytree(Path(__file__).parent / "stored_run", tmp_path / "replica-0"))
     with pytest.raises(UnavailableError, match="was removed"):
         read_stored_head([store], is_archive=False)
+
+
+def test_record_that_is_removed_before_it_is_read_is_a_transient_error(tmp_path):
+    class ShrinkingStore(Store):
+        def read_record(self, round_number):
+            self.get_path(round_number, "record").unlink(missing_ok=True)
+            return super().read_record(round_number)
+
+    store = ShrinkingStore(shutil.copytree(Path(__file__).parent / "stored_run", tmp_path / "replica-0"))
+    with pytest.raises(UnavailableError, match="was removed"):
+        read_stored_head([store], is_archive=False)
+
+
+def test_directory_that_is_removed_before_it_is_listed_has_no_round(tmp_path, monkeypatch):
+    store = Store(tmp_path / "removed")
+    monkeypatch.setattr(Path, "is_dir", lambda _: True)
+    assert store.find_last_round() == -1

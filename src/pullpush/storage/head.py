@@ -69,12 +69,12 @@ def _read_majority_record(
     stores: Sequence[Store], last_round: int, *, is_archive: bool
 ) -> tuple[Record, DirectorySource]:
     newest_stores = [store for store in stores if store.find_last_round() >= last_round]
-    if not newest_stores:
-        raise UnavailableError(f"the record of round {last_round} was removed while the directories were being read")
     records: dict[Store, Record] = {}
     for store in newest_stores:
         with contextlib.suppress(IntegrityError):
             records[store] = store.read_record(last_round)
+    if not records and all(store.find_last_round() < last_round for store in newest_stores):
+        raise UnavailableError(f"the record of round {last_round} was removed while the directories were being read")
     head = (
         max(records.values(), key=list(records.values()).count) if records else newest_stores[0].read_record(last_round)
     )

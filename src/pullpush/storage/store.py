@@ -53,7 +53,10 @@ class Store:
 
     def find_last_round(self) -> int:
         """Returns the highest round with a record file, or -1."""
-        names = os.listdir(self.rounds_directory) if self.rounds_directory.is_dir() else []
+        try:
+            names = os.listdir(self.rounds_directory)
+        except (FileNotFoundError, NotADirectoryError):
+            return -1
         return max((int(name[:8]) for name in names if name.endswith(".record") and name[:8].isdigit()), default=-1)
 
     def write_record(self, record: Record) -> None:
