@@ -7,3 +7,7 @@ means a weight of 0.0306. Over the 16 tensors, its weight in the aggregate range
 tensor without changing the recorded trust. `check_average` assumes one weight for all tensors, and was left as it is.
 
 **Test.** `test_record_shows_weight_that_is_lost_in_one_tensor` shows that effect of the filter, and is expected to fail.
+
+**A related fix.** A training run's check once found no trace of an honest contributor in the small tensor that holds the marks. The filter could leave such a worker
+a millionth of its weight by chance, and now leaves at least a hundredth. An attacker keeps that much of its clipped update too; the battery was not repeated for this.
+tests/algorithm/test_tensor_filter.py shows it.

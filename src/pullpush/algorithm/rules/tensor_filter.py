@@ -15,7 +15,8 @@ TENSOR_SUM_FACTOR = 1.1
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
-_MIN_TRUST = 1e-6
+_MIN_TRUST = 0.01
+"""An honest worker reaches the limit by chance, and must remain a contributor to the tensor."""
 
 
 def _compute_norms(sketches: Floats) -> Doubles:
