@@ -9,5 +9,6 @@ tensor without changing the recorded trust. `check_average` assumes one weight f
 **Test.** `test_record_shows_weight_that_is_lost_in_one_tensor` shows that effect of the filter, and is expected to fail.
 
 **A related fix.** A training run's check once found no trace of an honest contributor in the small tensor that holds the marks. The filter could leave such a worker
-a millionth of its weight by chance, and now leaves at least a hundredth. An attacker keeps that much of its clipped update too; the battery was not repeated for this.
+under a thousandth of its weight by chance, in 0.2 to 0.6% of simulated runs of that length. It now leaves at least a hundredth.
+An attacker keeps that much of its clipped update too; the battery was not repeated for this.
 tests/algorithm/test_tensor_filter.py shows it.
