@@ -7,7 +7,7 @@ lagged. Five committed rounds were committed again with other hashes.
 was listed twice had the same effect.
 
 **Fix.** With several hosts, `init` puts at most one replica on each. Two hosts get two replicas, and both store every round.
-`check` reports an error for an existing file in which one of several replica hosts has a majority.
+[LOSS-27](loss-27-majority-on-the-first-host.md) covers a file in which one of several replica hosts has a majority.
 
 **Rejected.** Four replicas on two hosts are as safe, and take twice the disk. Counting majorities by host would change the
 stored membership, and a host's name does not identify a machine.

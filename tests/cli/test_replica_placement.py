@@ -25,17 +25,18 @@ def test_default_plan_gives_no_host_two_replicas(site_hosts):
     assert counts == dict.fromkeys("".join(site_hosts.values()), 1)
 
 
-def test_check_fails_if_one_of_several_hosts_has_a_majority_of_replicas(tmp_path):
-    def list_errors(servers):
-        document = ClusterFile(run=RunSettings(rounds=1), servers=servers, workers=(WorkerGroup(host="w", site="a"),))
-        findings = check_placement(Config(document, tmp_path / "cluster.toml"))
-        return [finding.message for finding in findings if finding.level == "error"]
-
+def test_check_warns_that_the_run_needs_both_hosts_if_one_has_a_majority_of_replicas(tmp_path):
     servers = create_plan({"a": "x", "b": "y"})
-    assert list_errors(servers) == []
     first = next(server for server in servers if server.role == "replica")
-    [message] = list_errors((*servers, msgspec.structs.replace(first, name="replica-9", port=9000)))
-    assert "host x has 2 of 3 replicas" in message
+    servers = (*servers, msgspec.structs.replace(first, name="replica-9", port=9000))
+    document = ClusterFile(run=RunSettings(rounds=1), servers=servers, workers=(WorkerGroup(host="w", site="a"),))
+    findings = check_placement(Config(document, tmp_path / "cluster.toml"))
+    assert {finding.level for finding in findings} == {"warning"}
+    assert {finding.message for finding in findings} >= {
+        "host x has 2 of 3 replica servers, so losing it stops the run",
+        "host y has 1 of 3 replica servers, so losing it stops the run",
+        "losing site b leaves replicas on one host (2 needed)",
+    }
 
 
 def test_replacing_the_first_of_two_hosts_while_the_second_lags_keeps_every_round(tmp_path):

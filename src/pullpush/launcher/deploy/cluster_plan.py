@@ -3,7 +3,7 @@
 import itertools
 import os
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
@@ -76,7 +76,6 @@ class ClusterPlan:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
         _claim_credentials(config)
         _check_revoked_indices(config, is_template=False)
-        _check_replica_placement(config)
         return config
 
     def _resolve_finish_by(self, text: str) -> datetime:
@@ -224,24 +223,6 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
             f"{config.path}: the edit of [[workers]] has shifted the worker indices, and run.revoked_workers omits a "
             f"revoked machine; set it to {shifted} and run `init`, then readmit workers in a second edit"
         )
-
-
-def _check_replica_placement(config: Config) -> None:
-    """Raises ConfigError if an edit since the last `init` gives one of several replica hosts a majority."""
-
-    def find_problem(version: Config) -> str | None:
-        hosts = Counter(replica.host for replica in version.get_servers("replica"))
-        [(host, count)] = hosts.most_common(1)
-        if len(hosts) == 1 or 2 * count <= hosts.total():
-            return None
-        return (
-            f"host {host} would have {count} of {hosts.total()} replicas, so losing or replacing it could lose "
-            f"committed rounds; list at least {count} replicas on the other hosts, or fewer on {host}"
-        )
-
-    # A run that has such a placement already must remain editable.
-    if (problem := find_problem(config)) and (previous := _load_newest_bundle(config)) and not find_problem(previous):
-        raise ConfigError(f"{config.path}: {problem}")
 
 
 def _check_outputs_are_absent(config: Config) -> None:

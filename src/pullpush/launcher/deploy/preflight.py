@@ -105,6 +105,10 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
             count = len([server for server in servers if server.site != site])
             if servers and count < required_count:
                 problems.append(f"{count} of {len(servers)} {role} servers ({required_count} needed)")
+            elif role == "replica":
+                remaining_hosts = {server.host for server in servers if server.site != site}
+                if len(remaining_hosts) == 1 < len({server.host for server in servers}):
+                    problems.append("replicas on one host (2 needed)")
         remaining_count = site_sizes.total() - site_sizes[site]
         if remaining_count < config.quorum:
             problems.append(f"{remaining_count} workers for a quorum of {config.quorum}")
@@ -121,19 +125,11 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
             findings.append(Finding("warning", "placement", message))
     for role in ("replica", "etcd"):
         hosts = Counter(server.host for server in config.get_servers(role))
-        if role == "replica" and len(hosts) > 1:
-            [(host, count)] = hosts.most_common(1)
-            if 2 * count > hosts.total():
-                message = (
-                    f"host {host} has {count} of {hosts.total()} replicas, so losing its disks can lose committed "
-                    "rounds; add a replica on another host"
-                )
-                findings.append(Finding("error", "placement", message))
-                continue
-        if hosts and hosts.total() % 2 == 0 and not (role == "replica" and len(hosts) == 2):
+        needs_both_hosts = role == "replica" and len(hosts) == 2
+        if hosts and hosts.total() % 2 == 0 and not needs_both_hosts:
             message = f"{hosts.total()} {role} servers tolerate no more failures than {hosts.total() - 1}"
             findings.append(Finding("warning", "placement", message))
-        for host in (host for host, count in hosts.items() if 2 * count >= hosts.total()):
+        for host in (host for host, count in hosts.items() if needs_both_hosts or 2 * count >= hosts.total()):
             message = f"host {host} has {hosts[host]} of {hosts.total()} {role} servers, so losing it stops the run"
             findings.append(Finding("warning", "placement", message))
     for host in sorted(get_admitted_indices(config).keys() & {server.host for server in config.servers.values()}):

@@ -165,6 +165,8 @@ class Follower:
         await self._reach_record(view.newest_head, view)
         if view.resumption.gives_up(logged):
             logged = None
+        if logged:
+            await self.wait_for_remote_copy(logged)
         try:
             await self._reach_record(logged, view)
         except UnavailableError as error:
@@ -391,6 +393,32 @@ class Follower:
             raise UnavailableError(
                 f"the operator is resuming the run from before round {record.round}; if `pullpush resume` was "
                 "interrupted, repeat it with the replicas' newest round"
+            )
+
+    def _list_awaited_peers(self, record: Record) -> list[str]:
+        """Returns the replicas on other hosts, if `record` is new and this host's replicas alone would expose it."""
+        config = self._service.config
+        hosts = {spec.name: spec.host for spec in config.get_servers("replica")}
+        local_names = {name for name, host in hosts.items() if host == self._service.spec.host}
+        if record.round > self.chain.head_round and ReplicaSets.from_record(record, config).has_majority(local_names):
+            return sorted(hosts.keys() - local_names)
+        return []
+
+    async def wait_for_remote_copy(self, record: Record) -> None:
+        """Raises UnavailableError if storing `record` could expose a round that only this host holds.
+
+        A peer on this host counts too, since it has passed the same check.
+        """
+
+        def has_copy(view: ReplicaView) -> bool:
+            heads = filter(None, (status.head for status in view.valid.values()))
+            return any(head == record or head.position > record.position for head in heads)
+
+        names = self._list_awaited_peers(record)
+        if names and not has_copy(await self._peers.read_view(record.round, has_copy)):
+            raise UnavailableError(
+                f"waiting for {' or '.join(names)} to store round {record.round}, which would otherwise be on host "
+                f"{self._service.spec.host} alone; start that replica, or an empty replacement"
             )
 
     async def advance_chain(self, record: Record) -> None:

@@ -206,6 +206,7 @@ class Replica(Service):
         """Returns the incarnation, by which the leader notices a restart between two acknowledgements."""
         record = request.record
         await self._require_ready(record)
+        await self._follower.wait_for_remote_copy(record)
 
         async def commit() -> None:
             self._follower.check_log(request.log_id)
@@ -214,6 +215,8 @@ class Replica(Service):
                 logged = await self._log.read_head()
                 if logged is None or (logged != record and logged.position <= record.position):
                     raise RefusedError("conflict", f"the commit log no longer has round {record.round}")
+                if logged != record:
+                    await self._follower.wait_for_remote_copy(logged)
                 # A lost record can only be a child of the head, so only a new head rules it out.
                 is_new_head = logged.round > self._chain.head_round
                 await self._follower.advance_chain(logged)

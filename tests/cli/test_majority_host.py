@@ -1,0 +1,62 @@
+"""A host with two of three replicas, as release 0.1.0 placed them on two hosts, confirms no round alone."""
+
+import signal
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from pullpush import save_model
+from pullpush.config import RunSettings
+from pullpush.launcher.local.local_cluster import LocalCluster
+from tests.cli.commands import wait_until
+from tests.cli.test_etcd_member import TENSORS, check_run_continues, commit_round, read_head, remove_disk
+from tests.cli.test_stale_servers import SPARE_HOST, read_status, save_variant
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=100), worker_count=1, use_etcd=True) as cluster:
+        servers = [
+            replace(server, host=SPARE_HOST) if server.name == "replica-1" else server
+            for server in cluster.config.document.servers
+        ]
+        cluster.config = save_variant(cluster, "cluster.toml", servers=tuple(servers))
+        save_model(cluster.config.initial_model_path, TENSORS)
+        cluster.start()
+        assert commit_round(cluster) == 1
+        yield cluster
+
+
+def start_blocked_round(cluster):
+    """Returns the thread of a worker whose round 2 waits for replica-1."""
+    thread = threading.Thread(target=commit_round, args=(cluster,), daemon=True)
+    thread.start()
+
+    def is_paused():
+        status = read_status(cluster)
+        return status and status.state == "paused" and "waiting for replica-1 to store round 2" in status.reason
+
+    wait_until(lambda: is_paused() or not thread.is_alive())
+    assert read_head(cluster).round == 1
+    return thread
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_round_waits_for_the_other_host_and_survives_the_loss_of_the_first(cluster, is_disk_lost):
+    """LOSS-27"""
+    other = cluster.processes["replica-1"]
+    other.send_signal(signal.SIGSTOP)
+    thread = start_blocked_round(cluster)
+    if is_disk_lost:
+        remove_disk(cluster, other.name)
+        other.start()
+    else:
+        other.send_signal(signal.SIGCONT)
+    wait_until(lambda: not thread.is_alive())
+    head = read_head(cluster)
+    assert head.round == 2
+    for name in ("replica-0", "replica-2"):
+        remove_disk(cluster, name)
+    cluster.start()
+    check_run_continues(cluster, head)
