@@ -9,7 +9,7 @@ import signal
 import msgspec
 import psutil
 
-from harness.clusters import LARGE_RUN_SETTINGS
+from harness.clusters import CLUSTER_SETTINGS
 from harness.faults import marks
 from harness.faults.disk import read_last_position
 from harness.faults.forked import ForkedProcess, Launch
@@ -29,8 +29,6 @@ from pullpush.transport.certificate_authority import create_credentials
 
 SITES = ("a", "b", "c", "d")
 READER_SITES = ("a", "c", "d")
-DEFAULT_SETTINGS_VARIABLE = "PULLPUSH_TEST_DEFAULT_SETTINGS"
-"""If this environment variable is set, every cluster has `use_default_settings`."""
 
 
 def _plan_servers(hosts, ports, use_etcd, aggregator_count, replica_count):
@@ -93,8 +91,7 @@ class ClusterProcesses:
         self.network = network
         hosts = network.hosts if network else dict.fromkeys(SITES, LOOPBACK)
         sizes = {site: shard_sizes[index * workers_per_site :][:workers_per_site] for index, site in enumerate(SITES)}
-        use_default_settings = use_default_settings or DEFAULT_SETTINGS_VARIABLE in os.environ
-        algorithm = AlgorithmSettings() if use_default_settings else LARGE_RUN_SETTINGS
+        algorithm = AlgorithmSettings() if use_default_settings else CLUSTER_SETTINGS
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
             algorithm=msgspec.structs.replace(algorithm, rule=rule),
