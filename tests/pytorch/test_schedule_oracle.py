@@ -35,6 +35,14 @@ class DelegatingWarmUp(schedulers.LRScheduler):
             self.later_scheduler.step()
 
 
+class OptionSchedule(schedulers.LRScheduler):
+    def step(self):
+        self.last_epoch += 1
+        self.optimizer.param_groups[0]["lr"] = 0.1 * 0.99**self.last_epoch
+        if self.last_epoch == 100:
+            self.optimizer.param_groups[0]["momentum"] = 0.5
+
+
 def create_parts(optimizer):
     return [schedulers.LinearLR(optimizer, total_iters=10), schedulers.CosineAnnealingLR(optimizer, STEP_COUNT)]
 
@@ -55,6 +63,10 @@ SCHEDULERS = {
     "sequential": lambda optimizer: schedulers.SequentialLR(optimizer, create_parts(optimizer), [10]),
     "chained": lambda optimizer: schedulers.ChainedScheduler(create_parts(optimizer)),
     "delegating": DelegatingWarmUp,
+    "options": OptionSchedule,
+    "sequential-cyclic": lambda optimizer: schedulers.SequentialLR(
+        optimizer, [SCHEDULERS["cyclic"](optimizer), SCHEDULERS["exponential"](optimizer)], [100]
+    ),
 }
 CHECKPOINTS = "none", "optimizer", "optimizer-before-scheduler", "scheduler", "both"
 # The state dict of DelegatingWarmUp holds a copy of the optimizer, so it cannot be restored in plain PyTorch either.
@@ -69,9 +81,9 @@ def get_options(optimizer):
     return optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]
 
 
-@pytest.mark.parametrize("saved_step", [240, 262])
+@pytest.mark.parametrize(("saved_step", "first_round"), [(240, 10), (250, 10), (262, 10), (7, 0)])
 @pytest.mark.parametrize(("name", "checkpoint"), CASES)
-def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, checkpoint, saved_step):
+def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, checkpoint, saved_step, first_round):
     optimizer = create_optimizer()
     scheduler = SCHEDULERS[name](optimizer)
     expected = []
@@ -90,11 +102,26 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
     if checkpoint in ("scheduler", "both"):
         scheduler.load_state_dict(scheduler_state)
     schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS)
-    for schedule_round in (10, 10, 10, 11, 15):
+    for schedule_round in (first_round, 10, 10, 11, 15):
         schedule.begin_round(schedule_round)
         for step in range(LOCAL_STEPS):
             schedule.begin_step(step)
             assert get_options(optimizer) == pytest.approx(expected[schedule_round * LOCAL_STEPS + step], rel=1e-9)
+
+
+def test_option_that_depends_on_its_previous_value_keeps_the_value_of_the_checkpoint():
+    class MomentumDecay(schedulers.ExponentialLR):
+        def get_lr(self):
+            group = self.optimizer.param_groups[0]
+            group["momentum"] = max(0.5, 0.96 * group["momentum"])
+            return super().get_lr()
+
+    optimizer = create_optimizer()
+    scheduler = MomentumDecay(optimizer, 0.9)
+    list_rates(optimizer, scheduler, 10)
+    expected = get_options(optimizer)
+    Schedule(optimizer, scheduler, "round", ROUNDS, LOCAL_STEPS).begin_round(10)
+    assert get_options(optimizer) == expected
 
 
 def load_finished_optimizer(learning_rate):

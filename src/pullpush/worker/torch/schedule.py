@@ -80,12 +80,12 @@ class Schedule:
             check_scheduler(self._optimizer, None, None)  # The script may have created one after the Worker.
             self._record_rates()
             return
+        self._schedule_round = schedule_round
+        position = schedule_round * self._get_round_length()
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = _get_position(self._scheduler)
             self._adopt_rates(self._scheduler, schedule_round)
-        self._schedule_round = schedule_round
-        position = schedule_round * self._get_round_length()
-        if position < self._position and self._round_state:
+        elif position < self._position:
             self._restore_round_state(self._scheduler)
         self._check_position()
         with _ignore_order_warning():
@@ -161,7 +161,7 @@ class Schedule:
         """Undoes the decay in an optimizer's checkpoint of this run, but keeps rates that the script has assigned."""
         groups = self._optimizer.param_groups
         script_rates = _read_rates(self._optimizer)
-        _restore_rates(scheduler)
+        self._restore_options(scheduler)
         first_rates = _read_rates(self._optimizer)
         if self._position > 0 or self._are_close(script_rates, first_rates):
             return
@@ -214,12 +214,8 @@ class Schedule:
         """Replays a checkpointed scheduler from 0 to `position`, and checks that it reaches the checkpoint's rates."""
         saved_position = self._position
         saved_rates = _read_rates(self._optimizer)
-        for part in _list_parts(scheduler):
-            part.last_epoch, part._step_count = 0, 1
-            if isinstance(part, CosineAnnealingWarmRestarts):
-                part.T_cur, part.T_i = 0, part.T_0
-        self._position = 0
-        _restore_rates(scheduler)
+        self._reset_position(scheduler, 0)
+        self._restore_options(scheduler)
         self._advance_scheduler(position)
         self._save_round_state(scheduler)
         self._advance_scheduler(saved_position)
@@ -230,6 +226,36 @@ class Schedule:
                     f"{position:,}, where the round starts; pass a new scheduler, which the worker positions"
                 )
         self._restore_round_state(scheduler)
+
+    def _reset_position(self, scheduler: LRScheduler, position: int) -> None:
+        """`position` is 0, or -1 to repeat the step that a scheduler takes in its constructor."""
+        for part in _list_parts(scheduler):
+            part.last_epoch, part._step_count = position, position + 1
+            if isinstance(part, CosineAnnealingWarmRestarts):
+                part.T_cur, part.T_i = 0, part.T_0
+        self._position = position
+
+    def _restore_options(self, scheduler: LRScheduler) -> None:
+        """Sets the options that the scheduler's position determines, such as a momentum, which its state dict lacks."""
+        lower_bounds, upper_bounds = (self._replay_options(scheduler, value) for value in (0.0, math.inf))
+        for group, lower, upper in zip(self._optimizer.param_groups, lower_bounds, upper_bounds, strict=False):
+            _assign_options(group, {name: value for name, value in lower.items() if value == upper.get(name)})
+        _restore_rates(scheduler)
+
+    def _replay_options(self, scheduler: LRScheduler, initial_value: float) -> list[dict[str, float]]:
+        """Returns each group's options if all had begun at `initial_value`; nothing if the replay fails."""
+        position, counters = self._position, _read_counters(scheduler)
+        options = []
+        self._save_round_state(scheduler)
+        for group in self._optimizer.param_groups:
+            _assign_options(group, dict.fromkeys(_read_options(group), initial_value))
+        with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
+            self._reset_position(scheduler, -1)
+            self._advance_scheduler(position)
+            if counters <= _read_counters(scheduler):
+                options = [_read_options(group) for group in self._optimizer.param_groups]
+        self._restore_round_state(scheduler)
+        return options
 
     def _save_round_state(self, scheduler: LRScheduler) -> None:
         """Saves the state at the start of a round, because a scheduler cannot step back when that round is repeated."""
@@ -247,7 +273,9 @@ class Schedule:
         for part, state in zip(parts, states, strict=True):
             part.load_state_dict(state)
         for group, options in zip(self._optimizer.param_groups, group_options, strict=False):
+            rate = options.pop("lr")
             group.update(options)
+            _assign_options(group, {_RATE_NAME: rate})  # A tensor stays the one that the script may hold.
         self._position = self._round_position
 
     def _copy_state(self, state: Any, parts: list[LRScheduler]) -> Any:
@@ -307,10 +335,20 @@ def _read_rates(optimizer: torch.optim.Optimizer) -> list[float]:
 
 def _assign_rates(optimizer: torch.optim.Optimizer, rates: list[Any]) -> None:
     for group, rate in zip(optimizer.param_groups, rates, strict=False):
-        if isinstance(group["lr"], torch.Tensor):
-            group["lr"].fill_(rate)
+        _assign_options(group, {_RATE_NAME: rate})
+
+
+def _assign_options(group: dict[str, Any], options: dict[str, float]) -> None:
+    """Takes some of the names that `_read_options` returns."""
+    for name, value in options.items():
+        if name.startswith("betas"):
+            group["betas"] = tuple(options.get(f"betas[{index}]", beta) for index, beta in enumerate(group["betas"]))
+        elif name != _RATE_NAME:
+            group[name] = value
+        elif isinstance(group["lr"], torch.Tensor):
+            group["lr"].fill_(value)
         else:
-            group["lr"] = rate
+            group["lr"] = value
 
 
 def _read_options(group: dict[str, Any]) -> dict[str, float]:
@@ -319,6 +357,16 @@ def _read_options(group: dict[str, Any]) -> dict[str, float]:
     values |= {f"betas[{index}]": beta for index, beta in enumerate(group.get("betas") or ())}
     numbers = {name: float(value) for name, value in values.items() if isinstance(value, int | float)}
     return {_RATE_NAME: get_learning_rate(group)} | numbers
+
+
+def _read_counters(scheduler: LRScheduler) -> set[tuple[int, str, int]]:
+    """Returns the integer attributes of all parts. A subclass may count its steps in any of them."""
+    return {
+        (index, name, max(value, 0))  # A part that has not begun is at -1 or 0.
+        for index, part in enumerate(_list_parts(scheduler))
+        for name, value in vars(part).items()
+        if type(value) is int and name != "_step_count"
+    }
 
 
 def _list_parts(scheduler: LRScheduler) -> list[LRScheduler]:
