@@ -183,3 +183,21 @@ def test_other_changes_resemble_no_write_back_in_a_long_history(name):
             detector.check_weights()
             checked_count += 1
     assert checked_count == 50
+
+
+@pytest.mark.parametrize("is_anchor_per_round", [False, True])
+@pytest.mark.parametrize("decay", [1e-5, 0.01])
+def test_loop_may_decay_the_weights_toward_an_anchor(tmp_path, decay, is_anchor_per_round):
+    """HANG-120: L2-SP and FedProx"""
+    model = create_classifier()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.05)
+    anchor_model = copy.deepcopy(model)
+    with start_cluster(tmp_path, model, rounds=3, local_steps=50) as cluster:
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for batch in worker.iterate(create_batches(0)):
+                if is_anchor_per_round and worker.step_count == 0:
+                    anchor_model = copy.deepcopy(model)
+                take_step(model, optimizer, batch)
+                for parameter, anchor in zip(model.parameters(), anchor_model.parameters(), strict=True):
+                    parameter.data.lerp_(anchor.data, decay)
+        assert [record.sealed[0].steps for record in read_records(cluster)] == [50] * 3

@@ -17,7 +17,7 @@ from pullpush.worker.torch.model_checks import sample_values
 
 _PROBE_STEP_COUNT = 24
 _MIN_PROBE_SIZE = 16
-_MAX_UNDONE_FRACTION = 0.05
+MAX_UNDONE_FRACTION = 0.05
 _MAX_FORGOTTEN_FRACTION = 0.2
 _MIN_COSINE = 0.99
 WRITE_BACK_CONSEQUENCE = (
@@ -33,11 +33,11 @@ def check_optimizer(optimizer: Optimizer) -> None:
         try:
             with torch.random.fork_rng(devices=[]), warnings.catch_warnings(action="ignore"):
                 undone_fraction = _measure_undone_fraction(_copy_optimizer(optimizer))
-                if undone_fraction <= _MAX_UNDONE_FRACTION:
+                if undone_fraction <= MAX_UNDONE_FRACTION:
                     undone_fraction = _measure_forgotten_fraction(optimizer)
         except Exception:  # A valid optimizer may be impossible to copy, or may need a loss to step.
             undone_fraction = 0.0
-        if undone_fraction > _MAX_UNDONE_FRACTION:
+        if undone_fraction > MAX_UNDONE_FRACTION:
             raise ConfigError(
                 f"optimizer {name} undid {undone_fraction:.0%} of a change of the weights in {_PROBE_STEP_COUNT} "
                 f"steps, so it writes its own copy of them back, {WRITE_BACK_CONSEQUENCE}"

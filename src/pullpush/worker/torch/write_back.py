@@ -6,7 +6,7 @@ from torch.optim import Optimizer
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.tensors import list_optimizer_parameters
-from pullpush.worker.torch.weight_copies import WRITE_BACK_CONSEQUENCE
+from pullpush.worker.torch.weight_copies import MAX_UNDONE_FRACTION, WRITE_BACK_CONSEQUENCE
 
 _SAMPLE_SIZE = 48
 _HISTORY_LENGTH = 8192
@@ -24,6 +24,7 @@ class WriteBackDetector:
     """Samples the weights after each step and each batch. The samples stay on the device until the round's end.
 
     Clamps, normalization and weight decay move in other directions, and a rollback moves the whole way, so they pass.
+    So does a decay toward earlier weights (L2-SP, FedProx), which moves at most MAX_UNDONE_FRACTION of the way.
     """
 
     def __init__(self, optimizer: Optimizer) -> None:
@@ -85,7 +86,9 @@ def _check_change(change: Tensor, history: Tensor, epsilon: float) -> None:
     fractions = paths @ change / paths.square().sum(dim=1)
     errors = (fractions[:, None] * paths - change).norm(dim=1)
     is_match = (fractions > 0) & (errors < _MAX_RELATIVE_ERROR * change.norm() + rounding_error)
-    if is_match.any() and not is_match[0] and fractions[is_match].max() < _MIN_ROLLBACK_FRACTION:
+    if not is_match.any() or is_match[0]:
+        return
+    if fractions[is_match].min() > MAX_UNDONE_FRACTION and fractions[is_match].max() < _MIN_ROLLBACK_FRACTION:
         fraction = fractions[is_match][errors[is_match].argmin()]
         raise ConfigError(
             f"after optimizer.step(), the loop or a wrapper moved the weights {fraction:.0%} of the way back to an "
