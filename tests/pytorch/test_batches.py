@@ -1,7 +1,10 @@
 """The stream of batches restarts the loader, and does not replay it for a restarted worker."""
 
+import dataclasses
 import itertools
+import random
 
+import numpy as np
 import pytest
 import torch
 from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
@@ -61,7 +64,6 @@ def take_values(loader, past_step_count, batch_count):
         lambda: DataLoader(VALUES, 10, shuffle=True, generator=torch.Generator().manual_seed(1)),
         lambda: DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)),
         lambda: DataLoader(VALUES, batch_sampler=BatchSampler(DistributedSampler(VALUES, 1, 0), 10, False)),
-        lambda: DataLoader(ShuffledStream(), 10),
         lambda: Prefetcher(Prefetcher(DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0)))),
         lambda: Concatenation(first=DataLoader(VALUES, 10, sampler=DistributedSampler(VALUES, 1, 0))),
         lambda: DataLoader(EpochStream(), 10, num_workers=1, persistent_workers=True),
@@ -138,13 +140,44 @@ def test_custom_sampler_in_fixed_order_skips_until_the_timeout(monkeypatch):
     assert take_values(loader, past_step_count=35, batch_count=1) == VALUES[10:20]
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-22: random augmentation makes a stream in fixed order look shuffled")
-def test_restarted_worker_does_not_replay_an_augmented_stream():
-    class AugmentedStream(IterableDataset):
-        def __iter__(self):
-            return (value + torch.rand(()).item() / 2 for value in VALUES)
+def test_shuffled_stream_skips_within_a_new_order_after_each_restart():
+    orders = []
+    for past_step_count in (0, 5, 10):
+        torch.manual_seed(0)
+        values = take_values(DataLoader(ShuffledStream(), 10), past_step_count, batch_count=40 - past_step_count)
+        assert len(set(values[:-200])) == 200 - 10 * past_step_count
+        assert sorted(values[-200:]) == VALUES
+        orders += [tuple(values[-300:-200]), tuple(values[-100:])]
+    assert len(set(orders)) == 6
 
-    assert list(map(int, take_values(DataLoader(AugmentedStream(), 10), 5, 1))) == VALUES[50:60]
+
+class AugmentedStream(IterableDataset):
+    def __init__(self, draw_noise):
+        self.draw_noise = draw_noise
+
+    def __iter__(self):
+        return (value + self.draw_noise() / 2 for value in VALUES)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"num_workers": 1, "persistent_workers": True}, {"num_workers": 1, "generator": torch.Generator()}]
+)
+@pytest.mark.parametrize("draw_noise", [lambda: torch.rand(()).item(), random.random, np.random.rand])
+def test_restarted_worker_does_not_replay_an_augmented_stream(draw_noise, options):
+    """WRONG-22"""
+    loader = DataLoader(AugmentedStream(draw_noise), 10, **options)
+    assert list(map(int, take_values(loader, 5, 1))) == VALUES[50:60]
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-22: with a private generator and no labels, a stream looks like a queue")
+def test_restarted_worker_does_not_replay_a_stream_that_a_private_generator_augments():
+    loader = DataLoader(AugmentedStream(random.SystemRandom().random), 10)
+    assert list(map(int, take_values(loader, 5, 1))) == VALUES[50:60]
+
+
+def test_later_call_does_not_skip_a_shuffled_stream():
+    batches = repeat_batches(DataLoader(ShuffledStream(), 10), 0, 15, is_first_call=False)
+    assert sorted(torch.cat(list(itertools.islice(batches, 1, 21))).tolist()) == VALUES
 
 
 class LabeledStream(IterableDataset):
@@ -152,7 +185,9 @@ class LabeledStream(IterableDataset):
         self.values = values
 
     def __iter__(self):
-        return ({"image": torch.rand(3), "label": value, "mask": torch.ones(3)} for value in self.values)
+        return (
+            {"image": np.random.default_rng().random(3), "label": value, "mask": torch.ones(3)} for value in self.values
+        )
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
@@ -162,9 +197,25 @@ def test_labels_show_the_fixed_order_of_an_augmented_stream(options):
     assert next(repeat_batches(loader, 0, 5))["label"].tolist() == VALUES[50:60]
 
 
-def test_stream_that_consumes_a_queue_is_not_skipped():
-    loader = DataLoader(LabeledStream(iter(VALUES)), 10)
-    assert next(repeat_batches(loader, 0, 15))["label"].tolist() == VALUES[20:30]
+@dataclasses.dataclass
+class LabeledBatch:
+    inputs: torch.Tensor
+    labels: torch.Tensor
+
+
+@pytest.mark.parametrize("batch_type", [dict, LabeledBatch])
+@pytest.mark.parametrize("class_count", [2, 4, 200])
+def test_stream_that_consumes_a_queue_loses_no_batch(class_count, batch_type):
+    """WRONG-91"""
+    queue = iter(torch.arange(200).split(10))
+
+    class QueueStream:
+        def __iter__(self):
+            return (batch_type(inputs=values, labels=values % class_count) for values in queue)
+
+    batches = itertools.islice(repeat_batches(QueueStream(), 0, 15), 20)
+    inputs = [batch["inputs"] if batch_type is dict else batch.inputs for batch in batches]
+    assert torch.cat(inputs).tolist() == VALUES
 
 
 def test_stream_of_sparse_batches_resumes():

@@ -1,6 +1,9 @@
 """Turns a loader into an endless stream of batches that a restarted worker does not replay from its beginning."""
 
+import contextlib
+import dataclasses
 import itertools
+import random
 import time
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sized
 from typing import Any, TypeVar
@@ -18,11 +21,14 @@ _MAX_SKIP_SECONDS = 30.0
 """A stream may be endless, and skipping all earlier batches could take as long as the run so far."""
 
 
-def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: int) -> Generator[Batch, None, None]:
+def repeat_batches(
+    loader: Iterable[Batch], worker_index: int, past_step_count: int, *, is_first_call: bool = True
+) -> Generator[Batch, None, None]:
     """Yields epoch after epoch. `past_step_count` is the number of steps in the rounds committed before this call.
 
     After such rounds, a loader that shuffles gets a new seed, and one in fixed order skips that many batches, modulo
     its length. Epochs are numbered from `past_step_count`, so that `set_epoch` does not repeat an earlier order.
+    Only a worker's first call skips a stream that depends on random numbers, which may shuffle it or only augment it.
     """
     components: list[Any] = []
     custom_samplers: list[Any] = []
@@ -46,8 +52,8 @@ def repeat_batches(loader: Iterable[Batch], worker_index: int, past_step_count: 
                 _has_fixed_start(part, components, past_step_count) for part in custom_samplers
             ):
                 resumed_stream = _skip_stream(loader, position)  # An endless sampler can claim any length.
-        elif not isinstance(loader, Iterator) and _has_fixed_start(loader, components, past_step_count):
-            resumed_stream = _skip_stream(loader, past_step_count)
+        elif not isinstance(loader, Iterator):
+            resumed_stream = _resume_stream(loader, components, past_step_count, is_first_call)
     for epoch in itertools.count(past_step_count):
         is_empty = skipped_count == 0 and resumed_stream is None
         if resumed_stream is None:
@@ -107,35 +113,92 @@ def _get_length(loader: object) -> int | None:
         return None
 
 
-def _has_fixed_start(loader: Iterable[Batch], components: list[Any], first_epoch: int) -> bool:
-    first_batches = []
+def _has_fixed_start(sampler: Iterable[Any], components: list[Any], first_epoch: int) -> bool:
+    first_indices = []
     for epoch in (0, first_epoch):
         _set_epoch(components, epoch)
-        first_batches.append(list(itertools.islice(loader, 1)))
-    return bool(first_batches[0]) and (_are_equal(*first_batches) or _have_equal_labels(*first_batches))
+        first_indices.append(list(itertools.islice(sampler, 1)))
+    return bool(first_indices[0]) and _are_equal(*first_indices)
 
 
-def _have_equal_labels(first: Any, second: Any) -> bool:
-    """Returns whether two batches share an array that varies over the samples, as labels do under augmentation."""
-    if isinstance(first, Mapping) and isinstance(second, Mapping):
-        return any(map(_have_equal_labels, first.values(), second.values()))
-    if isinstance(first, list | tuple) and isinstance(second, list | tuple):
-        return any(map(_have_equal_labels, first, second))
-    if isinstance(first, torch.Tensor) and (first.layout != torch.strided or first.is_nested):
-        return False
-    is_batched = isinstance(first, torch.Tensor | np.ndarray) and first.ndim > 0
-    return is_batched and _are_equal(first, second) and not _are_equal(first[1:], first[:-1])
+def _resume_stream(
+    loader: Iterable[Batch], components: list[Any], past_step_count: int, is_first_call: bool
+) -> Iterator[Batch] | None:
+    """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch."""
+    _set_epoch(components, 0)
+    with _fork_generators(components) if is_first_call else contextlib.nullcontext():
+        first = list(itertools.islice(loader, 1))
+    if not first:
+        return None
+    _set_epoch(components, past_step_count)
+    stream = iter(loader)
+    second = list(itertools.islice(stream, 1))
+    if not _are_equal(first, second):
+        label_indices = _find_equal_arrays(first, second)
+        following = list(itertools.islice(stream, 1 if label_indices else 0))
+        # Labels identify the samples despite augmentation, unless every batch has the same ones.
+        if label_indices <= _find_equal_arrays(second, following):
+            has_epochs = any(callable(getattr(component, "set_epoch", None)) for component in components)
+            return itertools.chain([] if has_epochs else first, second, following, stream)
+    del stream  # Stops its loader workers.
+    return _skip_stream(loader, past_step_count)
+
+
+@contextlib.contextmanager
+def _fork_generators(components: list[Any]) -> Iterator[None]:
+    """Makes the next epoch draw the same random numbers as one that starts in this context."""
+    torch_states = [(part, part.get_state()) for part in (torch.default_generator, *_list_generators(components))]
+    python_state, numpy_state = random.getstate(), np.random.get_state()
+    yield
+    random.setstate(python_state)
+    np.random.set_state(numpy_state)
+    for generator, state in torch_states:
+        generator.set_state(state)
+    for component in components:
+        if isinstance(component, DataLoader):
+            component._iterator = None  # Persistent workers are seeded only when they start.
+
+
+def _list_generators(components: list[Any]) -> list[torch.Generator]:
+    generators = (getattr(component, "generator", None) for component in components)
+    return [generator for generator in generators if isinstance(generator, torch.Generator)]
+
+
+def _list_leaves(batch: Any) -> list[Any]:
+    if isinstance(batch, Mapping):
+        batch = list(batch.values())
+    elif dataclasses.is_dataclass(batch):
+        batch = [getattr(batch, field.name, None) for field in dataclasses.fields(batch)]
+    return [leaf for part in batch for leaf in _list_leaves(part)] if isinstance(batch, list | tuple) else [batch]
+
+
+def _find_equal_arrays(first: Any, second: Any) -> set[int]:
+    """Returns the indices of the leaves that two batches share and that vary over the samples, as labels do."""
+    return {
+        index
+        for index, (leaf, other) in enumerate(zip(_list_leaves(first), _list_leaves(second), strict=False))
+        if _is_dense_array(leaf) and leaf.ndim > 0 and _are_equal(leaf, other) and not _are_equal(leaf[1:], leaf[:-1])
+    }
+
+
+def _is_dense_array(value: Any) -> bool:
+    if isinstance(value, torch.Tensor):
+        return value.layout == torch.strided and not value.is_nested
+    return isinstance(value, np.ndarray)
 
 
 def _are_equal(first: Any, second: Any) -> bool:
+    first_leaves, second_leaves = _list_leaves(first), _list_leaves(second)
+    return len(first_leaves) == len(second_leaves) and all(map(_are_leaves_equal, first_leaves, second_leaves))
+
+
+def _are_leaves_equal(first: Any, second: Any) -> bool:
     """Objects that cannot be compared count as equal, since skipping a shuffled stream is harmless."""
-    if isinstance(first, Mapping) and isinstance(second, Mapping):
-        return _are_equal(list(first.values()), list(second.values()))
-    if isinstance(first, list | tuple) and isinstance(second, list | tuple):
-        return len(first) == len(second) and all(map(_are_equal, first, second))
     if isinstance(first, torch.Tensor) and isinstance(second, torch.Tensor):
-        return first.layout != torch.strided or torch.equal(first, second)
-    return not isinstance(first, np.ndarray | str | int | float) or np.array_equal(first, second)
+        return not _is_dense_array(first) or torch.equal(first, second)
+    if isinstance(first, np.ndarray | np.generic | str | bytes | int | float):
+        return np.array_equal(first, second)
+    return True
 
 
 def _skip_stream(loader: Iterable[Batch], count: int) -> Iterator[Batch]:
@@ -155,6 +218,5 @@ def _reseed_generators(components: list[Any], entropy: list[int]) -> None:
         return int(np.random.SeedSequence([seed, *entropy]).generate_state(1)[0])
 
     torch.manual_seed(derive_seed(torch.initial_seed()))
-    for component in components:
-        if isinstance(generator := getattr(component, "generator", None), torch.Generator):
-            generator.manual_seed(derive_seed(generator.initial_seed()))
+    for generator in _list_generators(components):
+        generator.manual_seed(derive_seed(generator.initial_seed()))

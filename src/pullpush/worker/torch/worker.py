@@ -135,7 +135,8 @@ class Worker:
 
         Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
         """
-        if not self._has_begun:
+        is_first_call = not self._has_begun
+        if is_first_call:
             check_single_process(self._model)
             if self._initial_samples and self.array_worker.verified_commit.round == 0:
                 check_initial_values(self._model, self._initial_samples)
@@ -144,7 +145,7 @@ class Worker:
         past_step_count = 0
         if self.round:
             past_step_count = (self.round.number - 1) * self.config.run.local_steps + self.step_count
-        with closing(repeat_batches(loader, self.index, past_step_count)) as batches:
+        with closing(repeat_batches(loader, self.index, past_step_count, is_first_call=is_first_call)) as batches:
             while self._prepare_batch():
                 yield next(batches)
 

@@ -1,0 +1,15 @@
+# WRONG-91: a restart discarded the batches of a queue
+
+**Found by** the retester of training as a lead, and reproduced by the fixer of training. A worker that read class-balanced batches from a queue was killed
+after batch 30, and went on with batch 63.
+
+**Cause.** The fix of [WRONG-22](wrong-22-replayed-batches.md) took equal labels at the start of two epochs for a fixed order. Batches that are dataclasses
+could not be compared, and counted as equal. Any other queue lost the two batches of that comparison.
+
+**Fix.** Equal labels count only if the following batch has others. Dataclasses are compared by their fields. A stream that is not skipped gets its compared batches back.
+
+**Limits.** The comparison starts an iterator that it abandons, so a queue loses what loader workers had prefetched, as it does in the kill itself. If the stream has
+`set_epoch`, the batch of epoch 0 is dropped, since it could be a replay. A batch that consists only of opaque objects or sparse tensors still counts as equal to any other.
+A bare iterator is never compared.
+
+**Test.** `test_stream_that_consumes_a_queue_loses_no_batch` in tests/pytorch/test_batches.py.
