@@ -8,7 +8,9 @@ could not be compared, and counted as equal. Any other queue lost the two batche
 
 **Fix.** Equal labels count only if the following batch has others. Dataclasses are compared by their fields. A stream that is not skipped gets its compared batches back.
 
-**Limits.** The comparison starts an iterator that it abandons, so a queue loses what loader workers had prefetched, as it does in the kill itself. If the stream has
+**Failed attempt.** Looking for labels in two epochs with the same random numbers took a queue's random mask for them. A third epoch with other numbers now confirms them.
+
+**Limits.** The comparison starts iterators that it abandons, so a queue loses what loader workers had prefetched, as it does in the kill itself. If the stream has
 `set_epoch`, the batch of epoch 0 is dropped, since it could be a replay. A batch that consists only of opaque objects or sparse tensors still counts as equal to any other.
 A bare iterator is never compared.
 

@@ -201,6 +201,7 @@ def test_labels_show_the_fixed_order_of_an_augmented_stream(options):
 class LabeledBatch:
     inputs: torch.Tensor
     labels: torch.Tensor
+    noise: torch.Tensor
 
 
 @pytest.mark.parametrize("batch_type", [dict, LabeledBatch])
@@ -211,7 +212,7 @@ def test_stream_that_consumes_a_queue_loses_no_batch(class_count, batch_type):
 
     class QueueStream:
         def __iter__(self):
-            return (batch_type(inputs=values, labels=values % class_count) for values in queue)
+            return (batch_type(inputs=values, labels=values % class_count, noise=torch.rand(10)) for values in queue)
 
     batches = itertools.islice(repeat_batches(QueueStream(), 0, 15), 20)
     inputs = [batch["inputs"] if batch_type is dict else batch.inputs for batch in batches]

@@ -131,15 +131,18 @@ def _resume_stream(
     if not first:
         return None
     _set_epoch(components, past_step_count)
-    stream = iter(loader)
+    stream = itertools.islice(loader, None)
     second = list(itertools.islice(stream, 1))
     if not _are_equal(first, second):
-        label_indices = _find_equal_arrays(first, second)
-        following = list(itertools.islice(stream, 1 if label_indices else 0))
-        # Labels identify the samples despite augmentation, unless every batch has the same ones.
-        if label_indices <= _find_equal_arrays(second, following):
+        # Labels identify the samples despite augmentation, unless they are noise or all batches have the same.
+        third: list[Batch] = []
+        fourth: list[Batch] = []
+        if label_indices := _find_equal_arrays(first, second):
+            stream = itertools.islice(loader, None)
+            third, fourth = list(itertools.islice(stream, 1)), list(itertools.islice(stream, 1))
+        if label_indices & _find_equal_arrays(second, third) <= _find_equal_arrays(third, fourth):
             has_epochs = any(callable(getattr(component, "set_epoch", None)) for component in components)
-            return itertools.chain([] if has_epochs else first, second, following, stream)
+            return itertools.chain([] if has_epochs else first, second, third, fourth, stream)
     del stream  # Stops its loader workers.
     return _skip_stream(loader, past_step_count)
 
