@@ -5,18 +5,20 @@ and a complete one with lost timings failed.
 
 **Cause.** Only a lower bound on the last timed round was checked.
 
-**Fix.** That release appended the timings as its last step. An archive is incomplete if it has a file of the next round
-or no timings, and complete if `timings.jsonl` is newer than `rounds/`. Otherwise its timings must end in one of its
-last three rounds. The error prints the `archive.json` that declares it complete. A replica's directory is exempt.
+**Fix.** That release appended the timings as its last step. An archive without the final round is incomplete if it has a file of the next round,
+or if its timings are absent or end before its last three rounds. Timings that pass its last round are normal for a live run, and count as a truncation only if
+`rounds/` changed after them. The error prints the `archive.json` that declares it complete. A replica's directory is exempt. For an archive that passes,
+the commands say that its completeness is unknown.
 
-**What no fix can decide.** The bytes alone are ambiguous. Rounds 0 to 20 with timings to 10 result both from an
-interrupted extension and from a complete copy after lost timings. Rounds 0 to 10 with timings to 12 result both from a
-complete copy of a live run and from a truncated one. So a copy of an unfinished 0.1.0 archive that has lost its
-modification times can still be misjudged either way. `verify` then still reports that the run had not finished at that
-round.
+**A first fix that went too far.** Release 0.2.0 accepted any archive whose `timings.jsonl` was newer than `rounds/`. A plain `cp -r` can give an interrupted
+extension those times, so it passed, although f832a16 had refused it. Modification times can now only reject an archive.
 
-**Tests.** `test_*_without_an_index_*` in `tests/inspection/test_archive.py`.
+**What no fix can decide.** Each pair of executions leaves the same names, bytes and order of modification times.
 
-**Open.** `test_second_copy_of_a_truncated_archive_*` in `tests/cli/test_first_release_inputs.py` is the expected failure. Its files and
-times equal those of a complete archive in `test_archive.py`, so passing it would reject archives that 0.1.0 wrote correctly. The
-modification times are right for a first copy that was interrupted; it takes a copy of that copy to hide the damage.
+| Files | Complete | Incomplete | Verdict |
+|---|---|---|---|
+| Rounds 0 to 20, timings to 10 | `archive` ran after a power loss had taken the last timings. | An extension from round 10 was killed after round 20, and `cp -r` copied the timings last. | Rejected, with the way to declare it complete. |
+| Rounds 0 to 10, timings to 12 | The run committed two rounds while `archive` copied ten. | A copy of rounds 0 to 12 stopped after round 10, and a copy of that wrote the timings last. | Rounds 0 to 10 verify, as unfinished and of unknown completeness. Rejecting them would reject most archives of a live run. |
+
+**Tests.** `test_*_without_an_index_*` in `tests/inspection/test_archive.py`. The last row's incomplete archive is the expected failure
+`test_second_copy_of_a_truncated_archive_*` in `tests/cli/test_first_release_inputs.py`.

@@ -62,13 +62,13 @@ def test_interrupted_archive_without_an_index_fails_verification(archive, timed_
     assert read_json("verify", archive)["round"] == 4
 
 
-@pytest.mark.parametrize("timed_round_count", [1, 4, 6])
-def test_complete_archive_without_an_index_verifies_with_lost_or_later_timings(archive, timed_round_count):
+@pytest.mark.parametrize("timed_round_count", [2, 4, 6])
+def test_archive_of_a_live_run_without_an_index_verifies_but_is_not_called_complete(archive, caplog, timed_round_count):
     truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=True)
     assert read_json("verify", archive)["round"] == 4
+    assert "unknown whether rounds after 4" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-11: a copy's modification times can make a partial archive look complete")
 def test_copy_of_an_interrupted_archive_without_an_index_fails_verification(archive):
     truncate_unindexed_archive(archive, 1, are_timings_newer=False)
     os.utime(archive / "timings.jsonl", (time.time() + 1,) * 2)  # As after a `cp -r` that copies this file last.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import logging
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -25,6 +26,8 @@ INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
 _MAX_TIMINGS_LAG_ROUNDS = 2  # A round's timings are stored once the workers have verified its commit.
 _REMEDY = "repeat `pullpush archive` to complete it"
+
+_logger = logging.getLogger(__name__)
 
 
 class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -99,7 +102,10 @@ def check_archive_index(store: Store) -> None:
 
 
 def check_unindexed_archive(store: Store, head: Record) -> None:
-    """Raises IntegrityError if an archive without an index, as release 0.1.0 wrote them, is incomplete."""
+    """Raises IntegrityError if an archive without an index, as release 0.1.0 wrote them, looks incomplete.
+
+    Only its final round proves it complete, so any other that passes is logged.
+    """
     is_replica_directory = any(store.rounds_directory.glob("*.filter"))
     if head.commit.is_final or _read_index(store) or is_replica_directory:
         return
@@ -109,6 +115,12 @@ def check_unindexed_archive(store: Store, head: Record) -> None:
             f"the archive {store.directory} is incomplete: its last round, {head.round}, is not final, and {evidence}; "
             f"{_REMEDY}, or, if it is meant to end there, write {index} to its {INDEX_FILE_NAME}"
         )
+    _logger.warning(
+        "%s has no %s, so it is unknown whether rounds after %d were copied to it and are missing",
+        store.directory,
+        INDEX_FILE_NAME,
+        head.round,
+    )
 
 
 def _find_interruption(store: Store, last_round: int) -> str | None:
@@ -117,13 +129,14 @@ def _find_interruption(store: Store, last_round: int) -> str | None:
         return f"it has a file of round {last_round + 1}"
     if not (timings := store.read_timings()):
         return "it has no timings"
-    if (store.directory / TIMINGS_FILE_NAME).stat().st_mtime_ns > store.rounds_directory.stat().st_mtime_ns:
-        return None
-    # Either `rounds/` changed after the writer's last step, or this is a copy with other modification times.
     timed_round = max(entry.round for entry in timings)
-    if last_round - _MAX_TIMINGS_LAG_ROUNDS <= timed_round <= last_round:
-        return None
-    return f"its timings end at round {timed_round}"
+    # A live run's timings can pass its copied rounds, but only a truncated copy changes `rounds/` after them.
+    is_truncated = timed_round > last_round and (
+        (store.directory / TIMINGS_FILE_NAME).stat().st_mtime_ns <= store.rounds_directory.stat().st_mtime_ns
+    )
+    if is_truncated or timed_round < last_round - _MAX_TIMINGS_LAG_ROUNDS:
+        return f"its timings end at round {timed_round}"
+    return None
 
 
 def read_archived_revocations(store: Store) -> tuple[int, ...]:
