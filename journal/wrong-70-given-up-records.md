@@ -9,6 +9,9 @@ The reader's parent chain then failed, with no other replica tried.
 **Fix.** Every `ReplicaSource`, also a leader's, rejects the records that the resumption of its head's generation gave up, and tries the next replica. That resumption does not describe what an earlier one
 gave up, so the reader of a resumed run also tries first the replicas that confirmed the head.
 
-**Cost.** None measured. After two uses of `resume` that one running replica both missed, a read that falls back to that replica still raises `IntegrityError`. It returns no wrong record.
+That ordering left a read that fell back to a replica which had missed two uses of `resume`. It still raised `IntegrityError`, and a replica that was catching up could have stored
+those records. So records of a generation that the resumption does not describe now count only if the sender's own head is in one that it does.
+
+**Cost.** In a run that was resumed twice, one status request for each batch of older records. A replica that has not caught up since the earlier `resume` serves none of them.
 
 **Test.** tests/server/test_reads_after_resume.py.

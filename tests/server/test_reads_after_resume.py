@@ -18,7 +18,8 @@ from tests.server.test_history_order import RECORDS, cluster  # noqa: F401
 # ruff: noqa: F811
 
 FIRST = Resumption(7, 2, 0, frozenset())
-SECOND = Resumption(9, 5, 7, frozenset({7}))
+SECOND = Resumption(9, 4, 7, frozenset({7}))
+THIRD = Resumption(11, 5, 9, frozenset({7, 9}))
 
 
 def create_history(resumptions):
@@ -34,7 +35,7 @@ async def read_round_three(config, resumptions, serving_names):
     """replica-0 knows none of `resumptions`. Only `serving_names` return records."""
     history = create_history(resumptions)
 
-    async def read_status(name, route, message):
+    async def read_status(name, route, message, idle_seconds=None):
         if name == "replica-0":
             return ReplicaStatus(RECORDS[-1], True, None, 0)
         return ReplicaStatus(history[-1], True, None, 0, resumption=resumptions[-1])
@@ -54,19 +55,15 @@ async def read_round_three(config, resumptions, serving_names):
     return await source.read_record(3)
 
 
-@pytest.mark.parametrize("resumptions", [[FIRST], [FIRST, SECOND]])
+@pytest.mark.parametrize("resumptions", [[FIRST], [FIRST, SECOND], [FIRST, SECOND, THIRD]])
 def test_reader_gets_the_round_that_the_run_continued_from(cluster, resumptions):
     record = asyncio.run(read_round_three(cluster.config, resumptions, cluster.config.servers))
     assert record == create_history(resumptions)[3]
 
 
-def test_round_is_unavailable_while_only_the_cut_off_replica_serves_records(cluster):
+@pytest.mark.parametrize("resumptions", [[FIRST], [FIRST, SECOND]])
+def test_round_is_unavailable_while_only_the_cut_off_replica_serves_records(cluster, resumptions):
+    """WRONG-70"""
     with pytest.raises(UnavailableError) as caught:
-        asyncio.run(read_round_three(cluster.config, [FIRST], ["replica-0"]))
+        asyncio.run(read_round_three(cluster.config, resumptions, ["replica-0"]))
     assert not isinstance(caught.value, IntegrityError)
-
-
-@pytest.mark.xfail(strict=True, reason="WRONG-70: the replicas store only the newest resumption")
-def test_round_is_unavailable_while_only_a_replica_that_missed_two_resumptions_serves_records(cluster):
-    with pytest.raises(UnavailableError):
-        asyncio.run(read_round_three(cluster.config, [FIRST, SECOND], ["replica-0"]))

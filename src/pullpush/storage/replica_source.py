@@ -6,6 +6,7 @@ import asyncio
 import itertools
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
@@ -108,23 +109,34 @@ class ReplicaSource(Source):
         resumption = self._resumptions.get(head.generation if head else 0, NO_RESUMPTION)
         records: list[Record] = []
 
-        def decode_records(payload: Bytes) -> list[Record]:
-            return routes.RECORDS.decode_reply(payload.data)
+        def is_generation_known(record: Record | None) -> bool:
+            """`resumption` does not say which rounds an earlier `pullpush resume` gave up."""
+            return record is not None and (
+                head is None
+                or record.generation >= head.generation
+                or (resumption != NO_RESUMPTION and record.generation == resumption.head_generation)
+            )
 
-        def is_valid(payload: Bytes) -> bool:
-            batch = decode_records(payload)
+        async def read_batch(bounds: tuple[int, int], name: str) -> list[Record]:
+            path, body = routes.RECORDS.get_path(), msgspec.msgpack.encode(bounds)
+            payload = await self._transport.fetch(name, path, body, idle_seconds=READ_IDLE_SECONDS)
+            batch = routes.RECORDS.decode_reply(payload.data)
             for parent, child in itertools.pairwise(batch):
                 check_parent(parent.commit, child.commit)
-            if any(self.is_given_up(record) or resumption.gives_up(record) for record in batch):
-                return False
-            return head is None or batch[-1].round != head.round or batch[-1] == head
+            is_given_up = any(self.is_given_up(record) or resumption.gives_up(record) for record in batch)
+            if is_given_up or (head and batch[-1].round == head.round and batch[-1] != head):
+                raise IntegrityError(f"{path} from {name} does not match the committed record")
+            if not is_generation_known(batch[-1]):  # The batch precedes the replica's own head.
+                status = await self._transport.call(name, routes.REPLICA_STATUS, None, idle_seconds=READ_IDLE_SECONDS)
+                if not is_generation_known(status.head):
+                    raise UnavailableError(f"{name} has not caught up since a use of `pullpush resume`")
+            return batch
 
         for start in range(first, last + 1, RECORD_BATCH_SIZE):
             stop = min(start + RECORD_BATCH_SIZE - 1, last)
             has_successor = head is not None and stop < head.round
-            body = msgspec.msgpack.encode((start, stop + 1 if has_successor else stop))
-            payload = await self.fetch(routes.RECORDS.get_path(), body, is_valid)
-            records += decode_records(payload)[: stop - start + 1]
+            batch = await self.read_from_any(partial(read_batch, (start, stop + 1 if has_successor else stop)))
+            records += batch[: stop - start + 1]
         return records
 
     async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
