@@ -3,8 +3,15 @@
 **Found by** the retester of the core. After a second `resume`, a replica lost its disk before any round followed, and the host whose rounds the first had given up returned.
 The replicas dropped the second decision, and nothing committed until a third `resume`. No round was lost.
 
-**Cause, by reading.** `_is_overtaken` counts the returning head until its replica marks itself diverged. The leader stays, and writes a round of the dropped generation to the log.
+**Cause.** `_is_overtaken` counted the returning head, although a round followed the first decision and had made it final. The leader then stayed, and wrote a round of the
+dropped generation to the commit log. No replica knew that generation, so all waited for one that might hold the round.
 
-**Open.** No fix was tried. The proposal is to ignore heads that an earlier decision with a successor gave up, and to depose a leader whose generation was dropped.
+**Fix.**
 
-**Test.** `test_rounds_that_an_earlier_resume_gave_up_do_not_overtake_a_later_one` is expected to fail.
+- A head from before the generation that a decision kept cannot overtake that decision.
+- A decision can still be dropped [for a good reason](loss-25-overtaken-resume-and-empty-disk.md). Each replica therefore stores the generations that it dropped, and a leader steps down once a majority has dropped its own.
+- The log's head is ignored if it is in such a generation, every replica answers, and none has that decision or a round after it. Nobody has seen that round, and no replica would store it.
+
+**Cost.** One optional field in `decisions` and in a replica's status. Earlier releases ignore it.
+
+**Tests.** `test_rounds_that_an_earlier_resume_gave_up_do_not_overtake_a_later_one`, and `tests/server/test_dropped_resume.py`.

@@ -49,7 +49,6 @@ def test_two_records_of_one_round_are_ordered_by_the_log_and_not_by_their_times(
         ReplicaView(cluster.config, statuses).check_history()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-96: the first decision's rounds count again")
 def test_rounds_that_an_earlier_resume_gave_up_do_not_overtake_a_later_one(cluster):
     first, second = Resumption(10, 2, 0, frozenset()), Resumption(20, 3, 10, frozenset({10}))
     head = replace(RECORDS[3], generation=first.generation)

@@ -218,6 +218,8 @@ class ReplicaStatus(Struct, frozen=True):
     resumption: Resumption = NO_RESUMPTION
     held_generations: tuple[int, ...] = ()
     """Those of the resumptions for which it holds its head, or held it until it stored the decision."""
+    dropped_generations: frozenset[int] = frozenset()
+    """Those of the resumptions that it once stored, and then found overtaken."""
     revoked: frozenset[int] = frozenset()
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""
@@ -241,6 +243,10 @@ class ReplicaStatus(Struct, frozen=True):
     def head_round(self) -> int:
         """The round of `head`, or -1."""
         return self.head.round if self.head else -1
+
+    def has_dropped(self, generation: int) -> bool:
+        """Returns whether it has dropped the resumption of `generation`, and has not learned of it again."""
+        return generation in self.dropped_generations and not self.resumption.knows_generation(generation)
 
 
 class RunStatus(Struct, frozen=True, kw_only=True):

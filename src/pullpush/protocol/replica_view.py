@@ -81,6 +81,9 @@ def _is_overtaken(
     it. See journal/loss-20-overtaken-resume.md.
     """
     heads = {name: status.head for name, status in statuses.items() if status.head}
+    if any(head.generation == resumption.head_generation for head in heads.values()):
+        # A round follows the decision before this one, so the generations that it replaced can never win again.
+        heads = {name: head for name, head in heads.items() if head.generation >= resumption.head_generation}
     given_up = {name: head for name, head in heads.items() if resumption.gives_up(head)}
     has_successor = any(head.generation == resumption.generation for head in heads.values())
     if has_successor or all(statuses[name].is_diverged for name in given_up):
@@ -160,11 +163,22 @@ class ReplicaView:
         self.newest_head = named or newest
         return named is None
 
+    def is_obsolete(self, logged: Record | None) -> bool:
+        """Returns whether the log's head was given up, or follows a dropped decision and can reach no replica."""
+        if logged is None or self.resumption.knows_generation(logged.generation):
+            return self.resumption.gives_up(logged)
+        statuses = self.statuses.values()
+        return (
+            not self.list_absent()
+            and any(status.has_dropped(logged.generation) for status in statuses)
+            and not any(_get_resumption(status).knows_generation(logged.generation) for status in statuses)
+        )
+
     def check_history(self, logged: Record | None = None) -> None:
         """Raises UnavailableError if the replicas, or they and the log's head `logged`, hold unordered histories."""
         if self.is_disputed:
             raise UnavailableError(self.describe_unready())
-        if logged and not self.resumption.knows_generation(logged.generation):
+        if logged and not self.resumption.knows_generation(logged.generation) and not self.is_obsolete(logged):
             raise UnavailableError(
                 f"the commit log has round {logged.round} from a use of `pullpush resume` that no answering replica "
                 f"knows; start the replica that holds it, or, {self.describe_remedy()}"

@@ -79,7 +79,7 @@ def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
     view.check_history(logged if view.statuses else None)
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
-    if view.resumption.gives_up(logged):
+    if view.is_obsolete(logged):
         logged = None
     if logged is None and view.has_majority(lambda status: status.head is None):
         return None

@@ -44,6 +44,8 @@ class ReplicaWatch:
                 raise DeposedError(f"the replicas hold rounds that do not precede round {term.run.head.round + 1}")
             if not term.run.resumption.knows_generation(view.resumption.generation):
                 raise DeposedError(f"the operator resumed the run from round {max(view.resumption.last_round, 0)}")
+            if view.has_majority(lambda status: status.has_dropped(term.run.generation)):
+                raise DeposedError("the replicas have dropped the `pullpush resume` that this term follows")
             view.check_address(term.service.spec)
             self._add_revoked(view.revoked)
             term.replicas.clear_errors({name for name, status in view.ready.items() if not status.problem})

@@ -17,6 +17,7 @@ class _Content(msgspec.Struct, frozen=True):
     holds: frozenset[Resumption] = frozenset()
     was_held: bool = False
     """Whether `resumption` replaced its own hold. One that was copied to an empty or old disk did not."""
+    dropped_generations: frozenset[int] = frozenset()
 
 
 class OperatorDecisions:
@@ -49,6 +50,11 @@ class OperatorDecisions:
         held = (*self.holds, self.resumption) if self._content.was_held else self.holds
         return tuple(resumption.generation for resumption in held)
 
+    @property
+    def dropped_generations(self) -> frozenset[int]:
+        """Those of the resumptions that `replace_resumption` has replaced."""
+        return self._content.dropped_generations
+
     def is_new(self, revoked: Set[int], resumption: Resumption) -> bool:
         """Returns whether `merge_decisions` would change anything."""
         return self._merge_content(revoked, resumption) != self._content
@@ -59,7 +65,8 @@ class OperatorDecisions:
 
     def replace_resumption(self, resumption: Resumption) -> None:
         """Replaces an overtaken resumption durably."""
-        self._write_content(msgspec.structs.replace(self._content, resumption=resumption, was_held=False))
+        dropped_generations = self.dropped_generations | {self.resumption.generation}
+        self._write_content(_Content(self.revoked, resumption, self.holds, dropped_generations=dropped_generations))
 
     def set_holds(self, holds: frozenset[Resumption]) -> None:
         """Replaces `holds` durably."""
@@ -70,7 +77,8 @@ class OperatorDecisions:
         if resumption.knows_generation(newest.generation):
             newest = resumption.add_superseded(newest.superseded or ())
         holds = frozenset(hold for hold in self.holds if not newest.knows_generation(hold.generation))
-        return _Content(self.revoked.union(revoked), newest, holds, newest.generation in self.held_generations)
+        was_held = newest.generation in self.held_generations
+        return _Content(self.revoked.union(revoked), newest, holds, was_held, self.dropped_generations)
 
     def _write_content(self, content: _Content) -> None:
         write_checked(self._path, [msgspec.json.encode(content)])

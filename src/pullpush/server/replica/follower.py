@@ -88,6 +88,7 @@ class Follower:
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
             resumption=self.decisions.resumption,
             held_generations=self.decisions.held_generations,
+            dropped_generations=self.decisions.dropped_generations,
             revoked=self.decisions.revoked,
             log_id=self._log_id,
             failure=self.failure,
@@ -160,10 +161,12 @@ class Follower:
         view = ReplicaView(self._service.config, peers.statuses | {self._service.name: self.get_status()}, logged)
         if self._log.is_witness and view.log_id != log_id:
             return await self.adopt_log(view.log_id)  # `logged` may be from a cluster that was replaced.
+        if logged and logged.generation in view.overtaken_generations and not view.list_absent():
+            await self._drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has done this.
         view.check_history(logged)
         await self._check_standing(view, logged_revoked)
         await self._reach_record(view.newest_head, view)
-        if view.resumption.gives_up(logged):
+        if view.is_obsolete(logged):
             logged = None
         if logged:
             await self.wait_for_remote_copy(logged)
