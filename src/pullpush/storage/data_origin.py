@@ -10,7 +10,7 @@ from pullpush.config import Config
 from pullpush.files import write_durably
 from pullpush.storage.store import Store
 
-_RUN_ID_FILE_NAME = "run.id"
+RUN_ID_FILE_NAME = "run.id"
 _LIVE_ROUND_FILE_NAME = "live-round"
 
 
@@ -90,7 +90,7 @@ def is_data_copy(config: Config) -> bool:
 def has_foreign_data(config: Config) -> bool:
     """Returns whether the data directory has a run id that differs from that of the credentials."""
     try:
-        stored_id = config.resolve_path(config.run.data_directory, _RUN_ID_FILE_NAME).read_bytes()
-        return stored_id != (config.credentials_directory / _RUN_ID_FILE_NAME).read_bytes()
+        stored_id = config.resolve_path(config.run.data_directory, RUN_ID_FILE_NAME).read_bytes()
+        return stored_id != (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
     except OSError:  # Only `init` writes an id, and the directory may be on another machine.
         return False

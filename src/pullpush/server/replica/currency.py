@@ -7,18 +7,21 @@ from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaView
 
 
-def find_missing_proof(view: ReplicaView, witness_head: Record | None) -> str | None:
+def find_missing_proof(view: ReplicaView, witness_head: Record | None, missing_rounds: str | None = None) -> str | None:
     """Returns None if no exposed round is newer than `view.newest_head` and `witness_head`, or else why to wait.
 
     `view` includes the restarted replica itself. `witness_head` is the head of a commit log that is rolled back only
-    while every replica holds every exposed round.
+    while every replica holds every exposed round. `missing_rounds` describes rounds that the replica has held and
+    cannot find.
     """
     replica_sets = view.replica_sets
     if view.resumable_round < view.resumption.last_round:
         return _describe_kept_rounds(view)
-    if not view.list_absent():
-        return None
     if replica_sets.intersects_every_majority(view.ready):
+        return None
+    if missing_rounds:  # The others become ready, and give the proof above, unless a majority had those rounds.
+        return f"{missing_rounds}; {view.describe_remedy()}"
+    if not view.list_absent():
         return None
     # The log has each round since its last rollback, and any ready replica has those before it.
     if witness_head and replica_sets.names & view.ready.keys():

@@ -20,6 +20,7 @@ from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.currency import describe_wait, find_missing_proof
 from pullpush.server.replica.decisions import OperatorDecisions
+from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
@@ -55,6 +56,7 @@ class Follower:
         self.decisions = OperatorDecisions(self._store.directory)
         self._peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
         self._introductions = Introductions(service, self.chain, self.decisions)
+        self._head_marker = HeadMarker(service.config, service.name)
         self._loaded_at = 0.0
         self._log_id = read_log_id(self._store.directory) if log.is_witness else NO_LOG_ID
         log.cluster_id = self._log_id.cluster_id
@@ -129,7 +131,13 @@ class Follower:
 
     async def run(self) -> None:
         """Never returns."""
-        await race(self._follow_run(), self._introductions.run())
+        await race(self._follow_run(), self._introductions.run(), self._record_heads())
+
+    async def _record_heads(self) -> None:
+        chain, marker = self.chain, self._head_marker
+        while True:
+            await chain.changed.wait_until(lambda: self.is_ready and not marker.is_current(chain.head))
+            await asyncio.to_thread(marker.record_head, chain.head)
 
     async def _follow_run(self) -> None:
         """A replica that has diverged stops following."""
@@ -185,7 +193,8 @@ class Follower:
             return
         witness_head = logged if is_witnessed else None
         if not self.get_status().is_resumed:
-            if missing_proof := find_missing_proof(view, witness_head):
+            missing_rounds = self._head_marker.describe_missing_rounds(chain.head)
+            if missing_proof := find_missing_proof(view, witness_head, missing_rounds):
                 raise UnavailableError(missing_proof)
             if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return

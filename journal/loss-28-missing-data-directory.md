@@ -1,0 +1,19 @@
+# LOSS-28: servers without their data directory started the run again
+
+**Found by** the tester of the operator's tools. `server` started before the disk at `data/` was mounted, or after an edit of
+`run.data_directory`. `check` passed, and rounds 1 to 12 committed again with other hashes. No stored file was lost or damaged.
+
+**Cause.** Everything that a replica knew of the run was in the data directory. Empty replicas that have all answered are a new run.
+[WRONG-39](wrong-39-unmounted-data.md) had fixed this for `run` only.
+
+**Rejected.** A flag that the host has started before would stop a replaced disk from rejoining by itself. Refusing only a second round 0
+would miss two empty hosts beside a third that lags by a round.
+
+**Fix.** A ready replica stores its head's position, with the bundle's run id, in `<name>.head` beside the cluster file. If it restarts and
+cannot reach that position, only ready replicas that intersect every majority, or `resume`, make it ready. The run thus waits exactly if a majority had
+stored a round that nobody has now. A round that only a lost minority held stops nothing.
+
+**Cost.** One small fsynced write per round and replica, which no commit waits for, so the file can lag by a round. After deleting `data/` on purpose, use
+`resume --round 0` or a new directory. A replica that cannot write beside its cluster file behaves as before.
+
+**Test.** `tests/cli/test_missing_data_directory.py`.
