@@ -101,7 +101,7 @@ class RunReader:
                 raise ConfigError(f"{path} is missing; use the cluster file that `pullpush init` wrote, not a bundle's")
             self._transport = Transport(config, OPERATOR)
             self.replicas = ReplicaSource(self._transport)
-            start_task(self._transport.follow_config())
+            start_task(self._transport.follow_config(is_reader=True))
         elif self.stores[0].find_last_round() < 0:
             raise ConfigError(f"{self.path} holds no committed round; give a cluster file or an archive")
 

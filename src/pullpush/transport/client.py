@@ -75,9 +75,9 @@ class Transport:
         """Closes all connections."""
         await self._session.close()
 
-    async def follow_config(self) -> None:
+    async def follow_config(self, *, is_reader: bool = False) -> None:
         """Reloads the cluster file when it changes, so that workers can be added and servers replaced."""
-        async for config in watch_cluster_file(self.config):
+        async for config in watch_cluster_file(self.config, is_reader=is_reader):
             self.config = config
 
     def get_replicas(self) -> dict[str, ServerSpec]:

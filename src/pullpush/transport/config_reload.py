@@ -14,8 +14,11 @@ _POLL_SECONDS = 2.0
 _logger = logging.getLogger(__name__)
 
 
-async def watch_cluster_file(config: Config) -> AsyncIterator[Config]:
-    """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored."""
+async def watch_cluster_file(config: Config, *, is_reader: bool = False) -> AsyncIterator[Config]:
+    """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored.
+
+    A reader takes the fixed settings from round 0, and may predate their last edit, so it gets every valid version.
+    """
     loaded_version = logged_error = None
     while True:
         await asyncio.sleep(_POLL_SECONDS)
@@ -25,7 +28,7 @@ async def watch_cluster_file(config: Config) -> AsyncIterator[Config]:
             if version == loaded_version:
                 continue
             with suspend_recording():
-                config = _reload_config(config)
+                config = Config.load(config.path) if is_reader else _reload_config(config)
         except (OSError, ConfigError) as error:  # The next poll reads the file again, since a read can fail by itself.
             if str(error) != logged_error:
                 _logger.warning("ignoring the changed cluster file: %s", error)
