@@ -16,6 +16,7 @@ from pathlib import Path
 
 CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
 CONTRIBUTION_SUFFIX = ".contributed"
+FINAL_ROUND_SUFFIX = ".finished"
 PID_SUFFIX = ".worker-pid"
 EMPTY_SHARD_CAUSE = "its shard is empty, or smaller than one batch with drop_last=True"
 """Ends the message of the one ConfigError that concerns a single worker's data, not the script."""
@@ -50,14 +51,19 @@ def record_contribution() -> None:
     while _recorded_paths:
         with contextlib.suppress(OSError):
             _recorded_paths.pop().unlink()
-    _create_contribution_file()
+    _create_marker_file(CONTRIBUTION_SUFFIX)
+
+
+def record_final_round() -> None:
+    """Tells the launcher that this process has the final model, so that it needs no server to confirm the run's end."""
+    _create_marker_file(FINAL_ROUND_SUFFIX)
 
 
 @functools.cache
-def _create_contribution_file() -> None:
+def _create_marker_file(suffix: str) -> None:
     if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
         with contextlib.suppress(OSError):
-            Path(path).with_suffix(CONTRIBUTION_SUFFIX).touch()
+            Path(path).with_suffix(suffix).touch()
 
 
 @contextlib.contextmanager

@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX, PID_SUFFIX
+from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, PID_SUFFIX
 from pullpush.errors import ConfigError, WorkerConfigError
 
 STOP_TIMEOUT_SECONDS = 3.0
@@ -149,7 +149,8 @@ class ManagedProcess:
         self.kill()
         if self._config_error_path:
             self._config_error_path.unlink(missing_ok=True)
-            self._config_error_path.with_suffix(CONTRIBUTION_SUFFIX).unlink(missing_ok=True)
+            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX):
+                self._config_error_path.with_suffix(suffix).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
             if self.log_path:
@@ -247,6 +248,10 @@ class ManagedProcess:
     def has_contributed(self) -> bool:
         """Returns whether a round includes work of the latest start. Requires `collect_config_errors`."""
         return self._config_error_path is not None and self._config_error_path.with_suffix(CONTRIBUTION_SUFFIX).exists()
+
+    def has_final_model(self) -> bool:
+        """Returns whether the latest start has verified the final round. Requires `collect_config_errors`."""
+        return self._config_error_path is not None and self._config_error_path.with_suffix(FINAL_ROUND_SUFFIX).exists()
 
     def read_config_error(self) -> str | None:
         """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""

@@ -15,7 +15,7 @@ from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
-from pullpush.config_error_file import record_contribution, record_worker_pid
+from pullpush.config_error_file import record_contribution, record_final_round, record_worker_pid
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -137,6 +137,7 @@ class ArrayWorker:
         if head.is_final:
             self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
+            record_final_round()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)

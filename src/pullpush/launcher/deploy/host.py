@@ -102,6 +102,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     all_processes = create_worker_processes(config, get_worker_indices(config)[host], command, None)
     processes = {process.name: process for process in all_processes if process.name in indices_by_name}
     config_errors: list[WorkerConfigError] = []
+    overdue_monitor = OverdueMonitor(config.path, indices)
 
     def should_restart(name: str) -> bool:
         try:
@@ -110,14 +111,19 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             log_event(f"{error}; it is not restarted", "error")
             config_errors.append(error)
             return False
-        return is_worker_needed(config.path, indices_by_name[name])
+        has_finished = any(process.has_final_model() for process in processes.values())
+        return not has_finished and is_worker_needed(config.path, indices_by_name[name])
+
+    def check_deadline() -> None:
+        # A script may work on after the final round, when the servers have stopped.
+        if not any(process.has_final_model() and process.get_exit_code() is None for process in processes.values()):
+            overdue_monitor.poll()
 
     state_directory = select_worker_state_directory(config)
     with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
         for process in processes.values():
             process.collect_config_errors(state_directory)
-        overdue_monitor = OverdueMonitor(config.path, indices)
-        _supervise(list(processes.values()), should_restart=should_restart, on_poll=overdue_monitor.poll)
+        _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
     if config_errors:
         raise config_errors[0]
 
