@@ -4,11 +4,11 @@
 
 **Cause.** [HANG-62](hang-62-warm-up-checkpoint.md) lifts the distance limit after a single round only if that round moved the model.
 
-**Fix.** After a single round only the correlation counts, whatever the movement.
+**Fix.** Only the correlation counts after a single round, and while the committed parameters still equal those of round 0.
+That allowance does not apply to a file that was written after the workers stopped.
 
 **Not taken.** Lifting the limit after any round without movement, which would accept replaced weights late in a schedule that decays to 0.
-So a checkpoint that follows two or more initial rounds at a rate of 0 is still refused, with the way to go on.
 
-**Cost.** The limit of HANG-62 now holds for such runs too: after exactly one round, related weights pass for a checkpoint.
+**Cost.** In those rounds, related weights pass for a checkpoint if they are replaced while workers run, or if `run` cannot find their file.
 
 **Test.** `tests/cli/test_zero_rate_checkpoint.py`.

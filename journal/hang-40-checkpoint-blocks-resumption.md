@@ -25,4 +25,7 @@ file whose deletion skips the check.
 The retester of the operator's tools broke the first version in three ways: [HANG-62](hang-62-warm-up-checkpoint.md),
 [HANG-63](hang-63-checkpoint-blocks-recovery.md) and [WRONG-63](wrong-63-replaced-weights.md).
 
+A script without a changed matrix stayed refused after a change of seed. `run` now varies the seed to see which tensors depend on it, and
+finds a tensor's file by its bytes: see [WRONG-3](wrong-3-stale-initial-model.md).
+
 **Tests.** `test_script_that_loads_its_checkpoint_*` and `test_unedited_script_*` in `tests/cli/test_run_identity.py`.

@@ -8,6 +8,6 @@
 so only the correlation counts.
 
 **Limits.** An edited script gets no such allowance, and is refused with the way to go on. After exactly one round, an unedited script's
-weight file can be replaced by related weights unnoticed.
+weight file can be replaced by related weights unnoticed, but [only while workers run](wrong-3-stale-initial-model.md).
 
 **Test.** `test_checkpoint_from_a_warm_up_resumes_from_one_replica` in `tests/cli/test_run_identity.py`.

@@ -6,14 +6,14 @@
 
 **Fix.** In that case each matrix, old and new, must pass one of two tests: its largest magnitude is just under the bound of PyTorch's default
 or Xavier's uniform initializer, or both its smallest and its largest singular value are those of independent values.
-Since [WRONG-76](wrong-76-multi-label-head.md), the second test also limits the scale. The figures below predate that, and cover no multi-label head.
+The second test caused [WRONG-76](wrong-76-multi-label-head.md), and could not judge a single row. A capture with [another seed](wrong-3-stale-initial-model.md) has replaced it. The figures below predate that.
 
 **Not taken.** Lowering the minimum side. The largest singular value of one row never shows training, which would bring back WRONG-63.
 
 **Cost.** A replaced head that is still close to its initialization passes for another seed. Of 30 pairs for each of nine shapes and two
 initializers, up to all passed after 3 gradient steps, and none after 50. Of 500 pairs of seeds, at most 2 were refused, outside the open case.
 
-**Open.** With another initializer, a single row or a matrix with both sides under 64 is still refused: its values do not distinguish it from
-trained weights. So are changed matrices with under 16 values in all. The error names the file whose deletion skips the check.
+**Open.** With another initializer, a narrow matrix is refused where `run` does not vary the seed: in a `torch.Generator` or a `RandomState`, under a wrapper that
+replaces `PYTHONPATH`, or after an edit of an imported module. The error names the file whose deletion skips the check.
 
-**Tests.** `tests/cli/test_resampled_head.py`, with an expected failure for the open case.
+**Tests.** `tests/cli/test_resampled_head.py`, and `test_single_row_*` in `tests/cli/test_capture_trace.py`, with an expected failure for the open case.

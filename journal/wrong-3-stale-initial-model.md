@@ -13,9 +13,25 @@ Hashes of the command's files missed an edit in an imported module, so every res
 covers settings files and replaced weight files. [HANG-40](hang-40-checkpoint-blocks-resumption.md) has the values that are
 accepted although they differ.
 
-**Cost and limits.** The script starts once more on every resumption, and twice if its values differ from round 0. After
-round 1, an edit from fixed to unseeded values is not detected. A finished run that is named with `--output-directory` still
-writes its outputs again, and says so.
+**Evidence beyond the values.** The values alone could not show an edit from fixed to unseeded values, or related weights after one round.
+Each capture of `run` now loads a `sitecustomize` module, and `initial.trace.json` keeps what it recorded for round 0.
 
-**Tests.** `test_corrected_script_*` and `test_trained_run_*` in `tests/cli/test_run_identity.py`.
-That file has expected failures for the edit to unseeded values, and for related weights after a single round.
+| Evidence | What it decides |
+|---|---|
+| Unseeded generators get round 0's entropy, and their states are hashed. | With equal hashes, unseeded values must repeat. Otherwise, as after a cold cache that drew values, an edited script must keep the distributions. |
+| One capture adds an offset to the script's seeds. | A tensor that does not change is not explained by a seed. |
+| The tensor's bytes are searched in the files that the script read. | A file older than the run is no checkpoint. One written after `active_until` in `launch.json` gets no allowance for a warm-up. |
+
+| Option not taken | Why |
+|---|---|
+| Round 0's explicit seeds in every capture | A cold data cache would be built with a wrong seed. The offset is used only after two ordinary starts, and only instead of a refusal. |
+| Skipping the capture if no recorded file has changed | Native libraries open files without an audit event. |
+| Refusing every file that was written after the workers stopped | A job that copies its checkpoint to a local disk would be refused. |
+
+**Cost and limits.** A resumption starts the script once more, twice if its values differ from round 0, and four times to vary the seed.
+An edit that only reorders the draws of an unseeded script is refused, like that of a seeded one. Runs of earlier releases have no trace, so the first
+row's exact comparison does not apply to them. A finished run that is named with `--output-directory` still writes its outputs again, and says so.
+
+**Open.** A file newer than the run, with weights as close to a commit as a checkpoint, is ignored with a message. Under 64 values do not show a distribution.
+
+**Tests.** `tests/cli/test_run_identity.py`, and `tests/cli/test_capture_trace.py`, which has the expected failure.

@@ -5,10 +5,12 @@ that was trained with sigmoid outputs. After the file was replaced, `run` resume
 
 **Cause.** The test for independent rows ignored the scale. Softmax makes trained rows dependent, but independent labels do not.
 
-**Fix.** That test also requires a standard deviation of at most 1.2 times that of Kaiming's initializer. No other fix was tried.
+**Failed attempt.** That test also required a standard deviation of at most 1.2 times that of Kaiming's initializer. A head that was trained
+with strong weight decay stays under that limit, and is distributed like initial values.
 
-**Cost.** A narrow matrix with a larger initializer, such as a standard normal one, is refused after a change of seed, as before HANG-93.
+**Fix.** The test for independent rows is deleted. Such a head counts as another seed only if it changes when `run` varies the seed:
+see [WRONG-3](wrong-3-stale-initial-model.md).
 
-**Open.** A multi-label head that stays under the limit, as with strong weight decay, is distributed like initial values, and still passes.
+**Cost.** Where `run` does not vary the seed, a narrow matrix without a default initializer is refused after a change of seed ([HANG-93](hang-93-narrow-head.md)).
 
-**Test.** `test_trained_multi_label_heads_are_not_resampled` in `tests/cli/test_resampled_head.py`, with an expected failure for the open case.
+**Tests.** `test_trained_multi_label_heads_are_not_resampled` in `tests/cli/test_resampled_head.py`, and `test_replaced_multi_label_head_*` in `tests/cli/test_capture_trace.py`.

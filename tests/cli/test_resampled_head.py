@@ -1,9 +1,11 @@
 """A narrow head with another seed resumes, and a replaced trained one does not."""
 
+import itertools
+
 import numpy as np
 import pytest
 
-from pullpush.launcher.local.model_similarity import is_resampled
+from pullpush.launcher.local.model_similarity import could_be_sample, is_resampled
 
 
 def create_head(seed, shape, initializer="uniform", step_count=0):
@@ -20,16 +22,10 @@ def create_head(seed, shape, initializer="uniform", step_count=0):
     return {"weight": weight.astype("f"), "bias": generator.uniform(-bound, bound, shape[0]).astype("f")}
 
 
-@pytest.mark.parametrize(
-    ("shape", "initializer"),
-    [
-        *((shape, "uniform") for shape in [(1, 128), (2, 128), (5, 128), (7, 2048), (2, 16), (10, 4)]),
-        *((shape, "normal") for shape in [(2, 768), (5, 128)]),
-    ],
-)
-def test_narrow_head_with_another_seed_is_resampled(shape, initializer):
-    initial = create_head(0, shape, initializer)
-    assert all(is_resampled(create_head(seed, shape, initializer), initial) for seed in range(1, 11))
+@pytest.mark.parametrize("shape", [(1, 128), (2, 128), (5, 128), (7, 2048), (2, 16), (10, 4)])
+def test_narrow_head_with_another_seed_is_resampled(shape):
+    initial = create_head(0, shape)
+    assert all(is_resampled(create_head(seed, shape), initial) for seed in range(1, 11))
     assert not is_resampled({"weight": 0.99 * initial["weight"]}, initial)
 
 
@@ -39,9 +35,13 @@ def test_narrow_heads_that_were_trained_on_other_labels_are_not_resampled(class_
     assert not any(is_resampled(other, initial) for other in others)
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-93: one row of normal values cannot be told from a trained row")
-def test_single_row_with_a_normal_initializer_is_resampled():
-    assert is_resampled(create_head(1, (1, 128), "normal"), create_head(0, (1, 128), "normal"))
+@pytest.mark.parametrize("shape", [(1, 128), (2, 768), (5, 128)])
+def test_seeded_head_with_a_normal_initializer_is_a_sample(shape):
+    initial, *others = (create_head(seed, shape, "normal")["weight"] for seed in range(12))
+    assert all(could_be_sample(initial, *pair) for pair in itertools.pairwise(others))
+    assert not could_be_sample(0.25 * initial, *others[:2])
+    loaded = 10 * others[2]  # The seed only adds noise to these values.
+    assert not could_be_sample(10 * initial, loaded + others[0], loaded + others[1])
 
 
 def train_multi_label_head(seed, weight_decay):
@@ -55,10 +55,7 @@ def train_multi_label_head(seed, weight_decay):
     return {"weight": weight.astype("f")}
 
 
-SMALL_WEIGHTS = pytest.mark.xfail(strict=True, reason="WRONG-76: these weights are distributed like initial ones")
-
-
-@pytest.mark.parametrize("weight_decay", [0, pytest.param(0.2, marks=SMALL_WEIGHTS)])
+@pytest.mark.parametrize("weight_decay", [0, 0.2])
 def test_trained_multi_label_heads_are_not_resampled(weight_decay):
     initial, *others = (train_multi_label_head(seed, weight_decay) for seed in range(6))
     assert not any(is_resampled(other, initial) for other in others)

@@ -215,7 +215,6 @@ def test_unedited_script_resumes_with_another_seed_but_not_with_other_weights(tm
         assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-40: another seed is recognized only in a matrix")
 def test_unedited_script_without_a_matrix_resumes_with_another_seed(tmp_path):
     script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("(40, 25)", "1000")
     (tmp_path / "train.py").write_text(script.replace("pass", "raise pullpush.ConfigError('a bug')"))
@@ -304,7 +303,6 @@ def test_two_trained_models_of_one_recipe_are_no_change_of_seed():
     assert not is_resampled(create_model(0, 0.4), create_model(1, 0.4))
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-3: after one round, related weights pass for a checkpoint of a warm-up")
 def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
     script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("0.5 *", "0.001 *")
     script = script.replace("pass", "raise pullpush.ConfigError('a bug')").replace("number == 3", "number == 2")
@@ -315,7 +313,6 @@ def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
     assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-3: unseeded values are not compared with round 0")
 def test_edit_from_fixed_to_unseeded_initial_values_is_refused(tmp_path):
     write_script(tmp_path, failing_round=2)
     run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)

@@ -36,7 +36,7 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
     scenario = Scenario(task=task_name, seed=options.seed, attack=attack, attacker_count=attacker_count)
     task = create_task(task_name, worker_count=options.worker_count, site_count=options.site_count, seed=options.seed)
 
-    def write_initial_model(config: Config) -> None:
+    def write_initial_model(config: Config, _settings: object) -> None:
         tensors = get_tensors(task.create_model())
         specs = describe_tensors(tensors)
         arrays = convert_to_arrays(tensors)

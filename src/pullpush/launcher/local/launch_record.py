@@ -26,6 +26,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether a launch has trained since the output files were last written."""
     has_trained: bool = False
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
+    active_until: float | None = None
+    """An upper bound on the time when workers last ran. A running launcher extends it, since it may be killed."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,12 +16,8 @@ from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, Unavail
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
-from pullpush.launcher.local.initial_model_changes import (
-    ModelWriter,
-    check_initial_values,
-    find_changed_tensors,
-    restart_untrained_run,
-)
+from pullpush.launcher.capture_trace import CaptureSettings
+from pullpush.launcher.local.initial_model_changes import InitialModelCheck, ModelWriter, restart_untrained_run
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
 from pullpush.launcher.local.local_cluster import LocalCluster, has_stored_final_round, list_replica_stores
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
@@ -36,6 +32,7 @@ from pullpush.storage.failure_file import FAILURE_FILE_NAME, OVERDUE_REASON, rea
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
 _EXIT_TIMEOUT_SECONDS = 600.0
+_ACTIVITY_INTERVAL_SECONDS = 5.0
 _NEW_RUN_ADVICE = "for a new one, choose another --output-directory"
 
 
@@ -54,7 +51,7 @@ class LocalRun:
     def open(
         cls,
         options: LocalOptions,
-        write_initial_model: Callable[[Config], None],
+        write_initial_model: ModelWriter,
         shard_sizes: Sequence[float] | None = None,
     ) -> Iterator["LocalRun"]:
         """Resumes the run in the output directory if its servers were ever started, and otherwise creates it."""
@@ -77,7 +74,7 @@ class LocalRun:
             record.save(directory)
             with create_cluster(options, shard_sizes) as cluster:
                 print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
-                write_initial_model(cluster.config)
+                write_initial_model(cluster.config, CaptureSettings())
                 yield cls(cluster, record)
 
     def execute(self, workers: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
@@ -104,6 +101,8 @@ class LocalRun:
             raise
         finally:
             stop_processes(workers)
+            if workers:
+                self._record_activity(0)
 
     def _prepare_training(self) -> bool:
         """Returns False if the run finished earlier."""
@@ -119,6 +118,10 @@ class LocalRun:
     def _save_record(self, **changes: Any) -> None:
         self._record = replace(self._record, **changes)
         self._record.save(self.config.path.parent)
+
+    def _record_activity(self, remaining_seconds: float) -> None:
+        with contextlib.suppress(OSError):  # A full disk must not end the run.
+            self._save_record(active_until=time.time() + remaining_seconds)
 
     def _supervise(self, processes: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
         processes_by_name = {process.name: process for process in processes}
@@ -156,6 +159,8 @@ class LocalRun:
                     workers.reset_failure_counts()
                 if monitor.head and monitor.head.round > 0 and not self._record.has_trained:
                     self._save_record(has_trained=True)
+                if time.time() + _ACTIVITY_INTERVAL_SECONDS > (self._record.active_until or 0):
+                    self._record_activity(2 * _ACTIVITY_INTERVAL_SECONDS)
                 self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
                 servers.poll()
                 workers.poll()
@@ -227,8 +232,8 @@ def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: Mod
     # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
     has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
     if _find_last_round(config) > 0:
-        check_initial_values(config, write_initial_model, is_edited=bool(changed_paths))
-    elif changed_paths or has_failed or find_changed_tensors(config, write_initial_model, is_edited=False):
+        InitialModelCheck(config, write_initial_model, is_edited=bool(changed_paths)).check_values(record)
+    elif changed_paths or has_failed or InitialModelCheck(config, write_initial_model, is_edited=False).has_changes():
         restart_untrained_run(config, write_initial_model)
 
 

@@ -22,15 +22,15 @@ _MAX_CHECKPOINT_DISTANCE = 4.0
 _MIN_SAMPLE_SIZE = 64
 _MAX_QUANTILE_ERROR = 50.0
 """The squared distance of two sorted samples of one distribution, in units of its variance. The mean is under 10."""
+_QUANTILE_ERROR_PER_VALUE = 0.01
+"""Is added for values that are known to be random, since the distance grows with the size of a discrete sample."""
+_MAX_SAMPLE_DISTANCE = 2.0
+"""In units of the distance between two other samples."""
 _MIN_MATRIX_SIDE = 8
 _MAX_MATRIX_SIDE = 512
 _MAX_SINGULAR_VALUE = 1.2
 """In units of the largest singular value that a matrix of independent values is expected to have."""
 _MIN_NARROW_SAMPLE_SIZE = 16
-_SINGULAR_VALUE_MARGIN = 1.0
-"""For m x n independent values of variance 1, the singular values lie within about sqrt(m) of sqrt(n)."""
-_MAX_INITIAL_DEVIATION = 1.2
-"""In units of the standard deviation of Kaiming's initializer, sqrt(2 / fan_in)."""
 _FALSE_REFUSAL_PROBABILITY = 1e-5
 _BFLOAT16_ERROR = 2**-8
 
@@ -46,17 +46,20 @@ def are_values_equal(first: Array, second: Array) -> bool:
     return _compute_distance({"": first}, {"": second}) <= _MAX_ROUNDING_ERROR * _compute_norm([second])
 
 
-def is_checkpoint_of_run(config: Config, tensors: Tensors, *, is_edited: bool) -> bool:
+def is_checkpoint_of_run(config: Config, tensors: Tensors, initial: Tensors, *, allow_rising_rate: bool) -> bool:
     """Returns whether `tensors` are as close to a model of the stopped run as its workers' models were.
 
-    Any replica's copy of a round counts, since the servers may have yet to repair the others. If the script
-    `is_edited`, new weights are likely enough that the open round gets no allowance for a rising rate.
+    Any replica's copy of a round counts, since the servers may have yet to repair the others.
+    With `allow_rising_rate`, the open round may have moved further than the committed ones.
     """
     stores = sorted(list_replica_stores(config), key=lambda store: -store.find_last_round())
-    return asyncio.run(_search_rounds(DirectorySource(stores), stores[0].find_last_round(), tensors, is_edited))
+    last_round = stores[0].find_last_round()
+    return asyncio.run(_search_rounds(DirectorySource(stores), last_round, tensors, initial, allow_rising_rate))
 
 
-async def _search_rounds(source: DirectorySource, last_round: int, tensors: Tensors, is_edited: bool) -> bool:
+async def _search_rounds(
+    source: DirectorySource, last_round: int, tensors: Tensors, initial: Tensors, allow_rising_rate: bool
+) -> bool:
     manifest = (await source.read_record(0)).manifest
     assert manifest is not None
     specs = {remove_compile_prefixes(spec.name): spec for spec in manifest.tensors}
@@ -81,8 +84,10 @@ async def _search_rounds(source: DirectorySource, last_round: int, tensors: Tens
                 if previous:
                     movement = _compute_distance(model, previous) + spread_factor * commit.spread
                     limit = _MAX_CHECKPOINT_DISTANCE * movement
-                    if commit.round == last_round and not is_edited:
+                    if commit.round == last_round and allow_rising_rate:
                         limit = _extrapolate_limit(limit, movement, previous_movement, last_round)
+                        if not movement and all(np.array_equal(model[name], initial[name]) for name in model):
+                            limit = math.inf  # The rate was 0 in every committed round.
                     if _compute_distance(parameters, model) <= limit and _are_correlated(parameters, model):
                         return True
                     previous_movement = movement
@@ -108,15 +113,37 @@ async def _replay_rounds(source: DirectorySource, state: ModelState, first: int,
             yield commit
 
 
+def could_be_sample(initial: Array, first: Array, second: Array) -> bool:
+    """Returns whether the random initializer that gave `first` and `second` could have given `initial`."""
+    if not initial.shape == first.shape == second.shape:
+        return False
+    if are_values_equal(second, initial):
+        return True
+    if is_floating(initial) and _is_constant(initial) and not (_is_constant(first) or _is_constant(second)):
+        return False
+    return initial.size < _MIN_SAMPLE_SIZE or (
+        _have_same_quantiles(first, initial, _MAX_QUANTILE_ERROR + _QUANTILE_ERROR_PER_VALUE * initial.size)
+        and _compute_distance({"": first}, {"": initial})
+        <= _MAX_SAMPLE_DISTANCE * _compute_distance({"": first}, {"": second})
+    )
+
+
+def _is_constant(array: Array) -> bool:
+    return bool((array == array.flat[0]).all())
+
+
+def _have_same_quantiles(array: Array, initial: Array, max_error: float) -> bool:
+    new, old = (np.sort(values.astype(np.float64), axis=None) for values in (array, initial))
+    return bool(np.square(new - old).sum() <= max_error * old.var())
+
+
 def is_resampled(tensors: Tensors, initial: Tensors) -> bool:
-    """Returns whether `tensors` are another sample of the distributions of `initial`, as after a change of seed."""
+    """Returns whether `tensors` and `initial` are untrained samples of the same distributions, from any generator."""
     if any(array.shape != initial[name].shape for name, array in tensors.items()):
         return False
     samples = {name: array for name, array in tensors.items() if array.size >= _MIN_SAMPLE_SIZE}
-    for name, array in samples.items():
-        new, old = (np.sort(values.astype(np.float64), axis=None) for values in (array, initial[name]))
-        if not np.square(new - old).sum() <= _MAX_QUANTILE_ERROR * old.var():
-            return False
+    if not all(_have_same_quantiles(array, initial[name], _MAX_QUANTILE_ERROR) for name, array in samples.items()):
+        return False
     # Two models that were trained by one recipe pass the test above too.
     matrices = [array.reshape(len(array), -1) for name in samples for array in (tensors[name], initial[name])]
     matrices = [matrix for matrix in matrices if min(matrix.shape) >= _MIN_MATRIX_SIDE]
@@ -132,7 +159,7 @@ def _are_narrow_matrices_resampled(tensors: Tensors, initial: Tensors) -> bool:
     samples = {name: array for name, array in tensors.items() if name in weights or array.size >= _MIN_SAMPLE_SIZE}
     return (
         sum(array.size for array in weights.values()) >= _MIN_NARROW_SAMPLE_SIZE
-        and all(_has_uniform_bound(matrix) or _has_independent_rows(matrix) for matrix in matrices)
+        and all(map(_has_uniform_bound, matrices))
         and not _are_correlated(samples, initial)
     )
 
@@ -143,19 +170,6 @@ def _has_uniform_bound(matrix: Array) -> bool:
     min_ratio = _FALSE_REFUSAL_PROBABILITY ** (1 / matrix.size)
     bounds = 1 / math.sqrt(matrix.shape[1]), math.sqrt(6 / sum(matrix.shape))
     return any(min_ratio - _BFLOAT16_ERROR <= maximum / bound <= 1 + _BFLOAT16_ERROR for bound in bounds)
-
-
-def _has_independent_rows(matrix: Array) -> bool:
-    """Training correlates a head's rows, and softmax makes their sum small. A single row shows neither."""
-    rows = (matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T).astype(np.float64)
-    row_count, column_count = rows.shape
-    if row_count < 2 or column_count < _MIN_SAMPLE_SIZE or not rows.std():
-        return False
-    if rows.std() > _MAX_INITIAL_DEVIATION * math.sqrt(2 / matrix.shape[1]):
-        return False  # Training on independent sigmoid labels leaves the rows independent, but enlarges them.
-    singular_values = np.linalg.svd((rows - rows.mean()) / rows.std(), compute_uv=False)
-    deviation = np.abs(singular_values - math.sqrt(column_count)).max()
-    return bool(deviation <= math.sqrt(row_count) + _SINGULAR_VALUE_MARGIN)
 
 
 def _is_untrained(matrix: Array) -> bool:

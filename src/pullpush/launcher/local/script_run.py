@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from pullpush.config import Config
+from pullpush.launcher.capture_trace import CaptureSettings
 from pullpush.launcher.initial_model import write_initial_model
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
@@ -14,8 +15,9 @@ def run_script(options: LocalOptions, command: Sequence[str]) -> dict[str, Any]:
     """Runs or resumes the run, and returns its summary."""
     environment = {"PULLPUSH_SEED": str(options.seed)}
 
-    def capture_initial_model(config: Config) -> None:
-        write_initial_model(config, command, options.warm_start, environment)
+    def capture_initial_model(config: Config, settings: CaptureSettings) -> None:
+        variables = {} if options.warm_start else settings.get_environment(config.initial_model_path)
+        write_initial_model(config, command, options.warm_start, environment | variables)
 
     with LocalRun.open(options, capture_initial_model) as run:
         processes = create_worker_processes(run.config, range(options.worker_count), command, run.cluster.log_directory)
