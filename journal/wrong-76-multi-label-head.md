@@ -11,6 +11,11 @@ with strong weight decay stays under that limit, and is distributed like initial
 **Fix.** The test for independent rows is deleted. Such a head counts as another seed only if it changes when `run` varies the seed:
 see [WRONG-3](wrong-3-stale-initial-model.md).
 
+The tester of the recent changes showed that heads with 8 or more labels passed the test for wide matrices too. That test no longer applies if the
+values are in a file that the script read, or if it read a new or changed file. It remains for seeds that `run` cannot vary.
+
+**Open.** Such a wide head still passes if `run` does not see its file: a native library opens it, or a wrapper replaces `PYTHONPATH`.
+
 **Cost.** Where `run` does not vary the seed, a narrow matrix without a default initializer is refused after a change of seed ([HANG-93](hang-93-narrow-head.md)).
 
-**Tests.** `test_trained_multi_label_heads_are_not_resampled` in `tests/cli/test_resampled_head.py`, and `test_replaced_multi_label_head_*` in `tests/cli/test_capture_trace.py`.
+**Tests.** `test_trained_multi_label_heads_are_not_resampled` in `tests/cli/test_resampled_head.py`, and `test_replaced_*` in `tests/cli/test_capture_trace.py`.

@@ -93,6 +93,18 @@ def test_replaced_multi_label_head_is_refused_and_no_file_keeps_a_substituted_se
     np.testing.assert_array_equal(np.load(tmp_path / "split.npy"), np.random.default_rng(1).permutation(20))
 
 
+UNSEEN_FILE = pytest.mark.xfail(strict=True, reason="WRONG-76: native code opens a file without an audit event")
+NATIVE_OPEN = "open(__import__('ctypes').CDLL(None).open(b'head.npy', 0), 'rb')"
+
+
+@pytest.mark.parametrize("file", ["'head.npy'", pytest.param(NATIVE_OPEN, marks=UNSEEN_FILE)], ids=["python", "native"])
+def test_replaced_weights_that_look_like_a_sample_are_refused_in_another_dtype(tmp_path, file):
+    np.save(tmp_path / "head.npy", np.random.default_rng(0).standard_normal((14, 128)))
+    start_run(tmp_path, f"np.load({file})")
+    np.save(tmp_path / "head.npy", np.random.default_rng(1).standard_normal((14, 128)))
+    assert not is_run_accepted(tmp_path)
+
+
 NEWER_FILE = pytest.mark.xfail(strict=True, reason="WRONG-3: a newer file near a commit may be a copied checkpoint")
 
 
@@ -115,10 +127,10 @@ def test_hooks_control_torch_and_find_its_weight_files(tmp_path):
         return load_model(path)[0], CaptureTrace.load(path)
 
     first, first_trace = capture_model(CaptureSettings(1), "5")
-    second, second_trace = capture_model(CaptureSettings(1, seed_offset=2), "3")
-    np.testing.assert_equal(first, second)
+    np.testing.assert_equal(capture_model(CaptureSettings(1, seed_offset=2), "3")[0], first)
+    assert capture_model(CaptureSettings(1), "5")[1].random_state_hash == first_trace.random_state_hash
+    assert capture_model(CaptureSettings(1), "3")[1].random_state_hash != first_trace.random_state_hash
     third, trace = capture_model(CaptureSettings(2), "3")
-    assert first_trace.random_state_hash == second_trace.random_state_hash != trace.random_state_hash
     assert {name for name in first if np.array_equal(first[name], third[name])} == {"mapped", "pickled"}
     assert {name for name in third if trace.find_modification_time(third[name], 2**20)} == {"mapped", "pickled"}
 

@@ -62,6 +62,17 @@ class CaptureTrace(Struct, frozen=True):
         """Returns whether a module that both starts imported differs."""
         return any(earlier.source_hashes.get(name, value) != value for name, value in self.source_hashes.items())
 
+    def has_new_file(self, earlier: "CaptureTrace | None", earlier_time: float, min_size: int) -> bool:
+        """Returns whether `read_paths` has a file of at least `min_size` bytes that `earlier` did not read as it is."""
+        earlier_paths = set((earlier or self).read_paths)
+        for path in self.read_paths:
+            with contextlib.suppress(OSError):
+                status = os.stat(path)
+                is_new = path not in earlier_paths or status.st_ctime > earlier_time
+                if is_new and os.path.isfile(path) and status.st_size >= min_size and not path.startswith("/sys/"):
+                    return True
+        return False
+
     def find_modification_time(self, tensor: Array, max_file_size: int) -> float | None:
         """Returns when the newest of `read_paths` that holds the bytes of `tensor` was written, if there is one."""
         values = tensor.ravel()

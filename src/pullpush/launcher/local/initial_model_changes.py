@@ -157,7 +157,10 @@ class InitialModelCheck:
         written_at = capture.trace.find_modification_time(largest, max_file_size) if capture.trace else None
         allow_rising_rate = not self._is_edited
         if written_at is None:
-            if not self._is_edited and is_resampled(capture.differences, self._initial):
+            # A new file may hold the values in another dtype or order, and trained ones can look like a sample.
+            captured_at = self._config.initial_model_path.stat().st_ctime
+            has_new_file = capture.trace and capture.trace.has_new_file(self._trace, captured_at, largest.size)
+            if not (self._is_edited or has_new_file) and is_resampled(capture.differences, self._initial):
                 return True
         elif written_at < record.started_at:
             return False
