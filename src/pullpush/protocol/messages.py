@@ -227,7 +227,7 @@ class ReplicaStatus(Struct, frozen=True):
     """What its cluster file says."""
     file_version: FileVersion = FileVersion()
     listed_servers: tuple[ServerSpec, ...] = ()
-    """The coordinators, replicas and etcd members of its cluster file."""
+    """The coordinators, replicas and etcd members of its cluster file. Its own entry is the one it started with."""
     unlisted_replicas: tuple[ServerSpec, ...] = ()
     """The run's replicas that its cluster file lacks, and that a peer has introduced."""
     moved_replicas: tuple[Introduction, ...] = ()

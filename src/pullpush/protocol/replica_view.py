@@ -11,6 +11,8 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import AdoptedMembership, ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
 
+_REPLACED_PROBLEM = "answers from an outdated address; stop it there, and copy the newest bundles to every host"
+
 _Value = TypeVar("_Value")
 
 
@@ -124,12 +126,33 @@ def _find_resumption(
     return None if statuses else NO_RESUMPTION
 
 
+def _is_replaced(name: str, statuses: Mapping[str, ReplicaStatus]) -> bool:
+    """Returns whether one newer cluster file disputes the address of `name`, or as many equal ones as confirm it."""
+    addresses = {
+        sender: (spec.host, spec.port)
+        for sender, status in statuses.items()
+        for spec in status.listed_servers
+        if spec.name == name
+    }
+    if (own_address := addresses.pop(name, None)) is None:
+        return False
+    own_revision = statuses[name].file_version.revision
+    revisions = [statuses[sender].file_version.revision for sender in addresses if addresses[sender] != own_address]
+    confirming_count = len(addresses) - len(revisions)
+    return max(revisions, default=0) > own_revision or revisions.count(own_revision) >= max(confirming_count, 1)
+
+
 class ReplicaView:
     """The statuses of the replicas that answered one query. `known_head` may name a newer set of replicas."""
 
     def __init__(self, config: Config, statuses: Mapping[str, ReplicaStatus], known_head: Record | None = None) -> None:
         self._config = config
         self.statuses = dict(statuses)
+        self._replaced_names = {name for name in statuses if _is_replaced(name, statuses)}
+        """A host that was replaced cannot speak for its replacement's rounds, so these count as absent."""
+        statuses = self._current_statuses = {
+            name: status for name, status in statuses.items() if name not in self._replaced_names
+        }
         stored = {status.resumption for status in statuses.values()} - {NO_RESUMPTION}
         self.overtaken_generations = {other.generation for other in stored if _is_overtaken(config, statuses, other)}
         """Those of the decisions that no longer count."""
@@ -209,7 +232,7 @@ class ReplicaView:
     @property
     def may_be_overtaken(self) -> bool:
         """Whether the absent replicas could show that `resumption` no longer counts."""
-        return _is_overtaken(self._config, self.statuses, self.resumption, is_certain=False)
+        return _is_overtaken(self._config, self._current_statuses, self.resumption, is_certain=False)
 
     @property
     def log_id(self) -> LogId:
@@ -288,12 +311,14 @@ class ReplicaView:
 
     def list_absent(self) -> list[str]:
         """Returns the listed replicas that have not answered with their disks read."""
-        return sorted(self.listed_names - {name for name, status in self.statuses.items() if status.is_loaded})
+        return sorted(self.listed_names - {name for name, status in self._current_statuses.items() if status.is_loaded})
 
     def describe_remedy(self) -> str:
         """Returns what the operator can do about the absent replicas."""
         if loading := sorted(name for name, status in self.statuses.items() if not status.is_loaded):
             return f"{', '.join(loading)} is still reading its disk"
+        if replaced := ", ".join(sorted(self._replaced_names)):
+            return f"{replaced} {_REPLACED_PROBLEM}"
         remedy = (
             f"if that is lost for good, `pullpush resume --round {self.resumable_round}` goes on without its rounds"
         )
@@ -325,7 +350,8 @@ class ReplicaView:
             )
         causes = []
         for name in sorted(self.replica_sets.names - self.ready.keys()):
-            causes.append(f"{name}: {self.statuses[name].problem if name in self.statuses else 'unreachable'}")
+            problem = self.statuses[name].problem if name in self.statuses else "unreachable"
+            causes.append(f"{name}: {_REPLACED_PROBLEM if name in self._replaced_names else problem}")
         return "; ".join(causes)
 
     def _find_majority_value(self, select: Callable[[ReplicaStatus], _Value]) -> _Value | None:

@@ -101,7 +101,11 @@ class Follower:
             unlisted_replicas=self._introductions.list_unlisted_replicas(),
             moved_replicas=self._introductions.list_moved_replicas(),
             has_heard_peers=self.is_ready or time.monotonic() > self._loaded_at + INTRODUCTION_SECONDS,
-            listed_servers=tuple(spec for spec in self._service.config.servers.values() if spec.role != "aggregator"),
+            listed_servers=tuple(
+                self._service.spec if spec.name == self._service.name else spec
+                for spec in self._service.config.servers.values()
+                if spec.role != "aggregator"
+            ),
         )
 
     def adopt_membership(self, adopted: AdoptedMembership) -> None:
