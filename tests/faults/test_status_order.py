@@ -61,7 +61,7 @@ def test_leader_that_nothing_confirms_reports_no_head(tmp_path):
             await coordinator.transport.close()
 
     with FaultCluster(tmp_path, use_etcd=False) as cluster:
-        assert asyncio.run(read_status(cluster.config, True)).head == "old head"
+        assert asyncio.run(read_status(cluster.config, True)).head is None  # WRONG-82: the log may be a replaced one.
         assert asyncio.run(read_status(cluster.config, UnavailableError("no quorum"))).head is None
         with pytest.raises(UnavailableError, match="has ended"):
             asyncio.run(read_status(cluster.config, False))

@@ -24,6 +24,7 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
     view = ReplicaView(term.config, {})
 
     def is_conclusive(partial_view: ReplicaView) -> bool:
+        """The log confirms nothing, since an etcd cluster that was replaced can keep its quorum."""
         nonlocal view
         view = partial_view
         return view.has_majority(term.knows_head)
@@ -40,7 +41,7 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
             if not is_conclusive(await term.source.read_view(is_enough=is_conclusive)):
                 await asyncio.shield(leadership)
     is_leading = leadership.result() if leadership.done() else None
-    if is_leading or view.has_majority(term.knows_head):
+    if view.has_majority(term.knows_head):
         if await leader.wait_for_exposed_head(view, deadline - asyncio.get_running_loop().time()):
             return leader.get_status()
     elif is_leading is False or view.has_majority():
