@@ -86,7 +86,13 @@ class RunReader:
                 return await source.read_timings()
             return [timings for store in self.stores for timings in store.read_timings()]
 
-        timings_by_round = {timings.round: timings for timings in self.run_read(read_timings)}
+        if self._head and self._head.generation:
+            self.get_records(0, 0)  # Completes the chain, which then rules out what `pullpush resume` gave up.
+        timings_by_round = {
+            timings.round: timings
+            for timings in self.run_read(read_timings)
+            if not (timings.attempt and self._chain.has_other_attempt(timings.round, timings.attempt))
+        }
         return [timings_by_round[round_number] for round_number in sorted(timings_by_round)]
 
     async def read_records(self, source: Source, first: int, last: int) -> list[Record]:

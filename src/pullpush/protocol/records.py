@@ -227,3 +227,5 @@ class RoundTimings(Struct, frozen=True, kw_only=True):
     """Training time of the workers whose work did not reach the commit."""
     site_bytes: dict[str, int]
     """Payload bytes that left each site."""
+    attempt: str = ""
+    """That of the round's commit. Releases up to 0.2.0 stored none."""

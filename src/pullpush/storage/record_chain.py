@@ -42,6 +42,10 @@ class RecordChain:
         self._commits |= commits
         self._rounds = range(min(known_rounds.start, new_rounds.start), max(known_rounds.stop, new_rounds.stop))
 
+    def has_other_attempt(self, round_number: int, attempt: str) -> bool:
+        """Returns whether the chain has a commit of `round_number` that is not `attempt`."""
+        return round_number in self._commits and self._commits[round_number].attempt != attempt
+
     def _check_commits(self, commits: dict[int, Commit]) -> None:
         combined = ChainMap(self._commits, commits)
         for round_number, commit in sorted(commits.items()):

@@ -187,6 +187,7 @@ class Leader:
             sync_seconds=None,
             discarded_seconds=sum(member.train_seconds for member in record.sealed if member.trust == 0),
             site_bytes=attempt.count_site_bytes(self.term.service.spec.site),
+            attempt=attempt.id,
         )
 
     async def _store_timings(self, timings: RoundTimings) -> None:

@@ -64,14 +64,17 @@ class ReplicaReads:
             raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
         return source, commit, index
 
+    def _check_history(self, call: Call) -> None:
+        """Raises UnavailableError if the rounds may be abandoned ones. Only a blob is requested by its attempt."""
+        status = self._get_status()
+        if status.is_diverged or not (status.is_ready or call.peer.role == "replica"):
+            raise UnavailableError(status.problem or "catching up")
+
     async def _handle_records(self, call: Call, bounds: tuple[int, int]) -> list[Record]:
         first, last = bounds
         if first < 0 or last - first > RECORD_BATCH_SIZE:
             raise RefusedError("malformed", f"ask for at most {RECORD_BATCH_SIZE + 1} records, from round 0 on")
-        # A reader asks for a blob by its attempt, but cannot tell a record of an abandoned history from a valid one.
-        status = self._get_status()
-        if status.is_diverged or not (status.is_ready or call.peer.role == "replica"):
-            raise UnavailableError(status.problem or "catching up")
+        self._check_history(call)
         return await _report_damage(call, (await self._open_source(call, last)).read_records(first, last))
 
     async def _handle_aggregate(self, call: Call) -> Bytes:
@@ -109,4 +112,5 @@ class ReplicaReads:
         return await asyncio.to_thread(self._chain.filter_files.read, AttemptId(round_number, attempt))
 
     async def _handle_timings(self, call: Call, _: None) -> list[RoundTimings]:
+        self._check_history(call)
         return await asyncio.to_thread(self._store.read_timings)

@@ -26,8 +26,10 @@ async def copy_missing_timings(store: Store, peers: ReplicaSource, get_head_roun
         with contextlib.suppress(OSError, UnavailableError):
             stored_rounds = {timings.round for timings in await asyncio.to_thread(store.read_timings)}
             if missing_rounds := set(range(checked_round + 1, last_round + 1)) - stored_rounds:
-                if not (copies := {timings.round: timings for timings in await peers.read_timings()}):
+                # A peer may have those of a round that was given up. Readers select by the attempt.
+                if not (copies := {(entry.round, entry.attempt): entry for entry in await peers.read_timings()}):
                     continue
-                for round_number in sorted(missing_rounds & copies.keys()):
-                    store.append_timings(copies[round_number])
+                for key in sorted(copies):
+                    if copies[key].round in missing_rounds:
+                        store.append_timings(copies[key])
             checked_round = last_round
