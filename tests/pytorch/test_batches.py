@@ -227,3 +227,19 @@ def test_stream_of_sparse_batches_resumes():
             yield torch.eye(3).to_sparse(), torch.rand(3)
 
     assert next(repeat_batches(SparseStream(), 0, 5))[0].is_sparse
+
+
+@pytest.mark.filterwarnings("ignore:The PyTorch API of nested")
+@pytest.mark.parametrize(
+    "create_batch", [torch.nested.nested_tensor, lambda rows: np.array([row.numpy() for row in rows], object)]
+)
+@pytest.mark.parametrize(("create_source", "expected"), [(list, 5), (iter, 0)])
+def test_stream_of_ragged_batches_is_skipped_unless_it_consumes_a_queue(create_batch, create_source, expected):
+    """HANG-102"""
+    source = create_source(VALUES)
+
+    class RaggedStream:
+        def __iter__(self):
+            return (create_batch([torch.full((2,), value), torch.full((3,), value)]) for value in source)
+
+    assert next(repeat_batches(RaggedStream(), 0, 5))[0][0] == expected

@@ -172,6 +172,10 @@ def _list_leaves(batch: Any) -> list[Any]:
         batch = list(batch.values())
     elif dataclasses.is_dataclass(batch):
         batch = [getattr(batch, field.name, None) for field in dataclasses.fields(batch)]
+    elif isinstance(batch, torch.Tensor) and batch.is_nested:
+        batch = batch.unbind()
+    elif isinstance(batch, np.ndarray) and batch.dtype == object:
+        batch = list(batch.flat)
     return [leaf for part in batch for leaf in _list_leaves(part)] if isinstance(batch, list | tuple) else [batch]
 
 
@@ -186,7 +190,7 @@ def _find_equal_arrays(first: Any, second: Any) -> set[int]:
 
 def _is_dense_array(value: Any) -> bool:
     if isinstance(value, torch.Tensor):
-        return value.layout == torch.strided and not value.is_nested
+        return value.layout == torch.strided
     return isinstance(value, np.ndarray)
 
 
