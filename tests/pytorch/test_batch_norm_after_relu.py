@@ -66,6 +66,23 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean):
     assert outputs[:, 0].mean().item() == pytest.approx(1, abs=0.15)
 
 
+@pytest.mark.parametrize("first_module", [nn.Identity(), nn.EmbeddingBag(2, 2)])
+def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration(first_module):
+    """WRONG-78"""
+    layer = nn.BatchNorm1d(8)
+    layer.running_mean[1:] = 1
+    layer.running_var[0] = 0
+    batch = 1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)
+    batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 5)
+    batch_norm.begin_round(3, 0.1)
+    while batch_norm.is_calibrating:
+        layer(batch)
+        if not batch_norm.count_calibration_step() and batch_norm.record_steps(1):
+            batch_norm.begin_round(3, 0.1)
+    assert layer(batch)[:, 0].square().mean().item() == pytest.approx(1, abs=0.01)
+    batch_norm.close()
+
+
 def test_restarted_worker_does_not_amplify_a_dead_channel_that_fires():
     layer = nn.BatchNorm1d(8)
     layer.running_mean[1:] = 1

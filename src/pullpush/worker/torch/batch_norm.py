@@ -71,7 +71,7 @@ class FleetBatchNorm:
     def count_calibration_step(self) -> bool:
         """Call after a step, before `record_steps`. Returns whether to undo it instead, and measure another batch."""
         self._calibration_step_count -= 1
-        return self.is_calibrating and bool(self.list_called_layers())
+        return self.is_calibrating and bool(self.list_called_layers()) and not self._is_input_layer_hidden()
 
     def discard_overflowed_buffers(self) -> bool:
         """Like `record_steps`, for a batch without a step: a gradient scaler skips every step that overflows."""
@@ -94,10 +94,15 @@ class FleetBatchNorm:
         """
         if step_count < self._next_step_count:
             return False
+        has_calibrated = self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0
+        if self._is_input_layer_hidden():
+            self.statistics.input_layer_count = 0
+            if has_calibrated:
+                return True
         batch_counts = self._record(step_count)
         if self._recorded_step_count == 0 and self.statistics.discard_unfit_buffers(batch_counts):
             return True
-        if self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0 and self._widen_window():
+        if has_calibrated and self._widen_window():
             return True
         self._store_buffers(self.statistics.estimate_buffers())
         self._prepare_steps(step_count)
@@ -111,6 +116,11 @@ class FleetBatchNorm:
     def close(self) -> None:
         """Gives the layers their own behavior back."""
         self._redirection.close()
+
+    def _is_input_layer_hidden(self) -> bool:
+        """Returns whether the data flow contradicts the order of registration, by which a layer normalizes the data."""
+        flag = self._normalizers[0].has_trained_inputs
+        return self.statistics.input_layer_count > 0 and flag is not None and bool(flag[0])
 
     def _compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
         """Takes the module before a layer, if its outputs are the layer's channels, to produce the layer's input."""
@@ -142,7 +152,8 @@ class FleetBatchNorm:
         self._normalizers = []
         handlers = {}
         for layer, mean in zip(self._layers, means, strict=True):
-            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate)
+            is_input_candidate = len(self._normalizers) < self.statistics.input_layer_count
+            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate, is_input_candidate)
             self._normalizers.append(normalizer)
             handlers[layer] = normalizer.normalize
         self._redirection.enter_context(redirect_calls(self._model, handlers))

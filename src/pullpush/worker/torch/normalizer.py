@@ -13,7 +13,9 @@ class Normalizer:
     The output depends on no state that a forward pass changes, so activation checkpointing recomputes it exactly.
     """
 
-    def __init__(self, running_mean: Tensor, epsilon: float, averaging_rate: float) -> None:
+    def __init__(
+        self, running_mean: Tensor, epsilon: float, averaging_rate: float, is_input_candidate: bool = False
+    ) -> None:
         self.epsilon = epsilon
         self.averaging_rate = averaging_rate
         self._zeros = torch.zeros_like(running_mean, dtype=torch.promote_types(running_mean.dtype, torch.float32))
@@ -22,12 +24,16 @@ class Normalizer:
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
+        self.has_trained_inputs = self._zeros.clone() if is_input_candidate else None
+        """Becomes 1 once an input has required a gradient, so that the layer does not normalize the data itself."""
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
+        if self.has_trained_inputs is not None and inputs.requires_grad:
+            self.has_trained_inputs.fill_(1)
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
         if is_plain or inputs.device != self.mean.device:

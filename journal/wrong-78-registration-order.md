@@ -1,0 +1,15 @@
+# WRONG-78: the order of registration exempted a hidden BatchNorm layer
+
+**Found by** the tester of recent changes. `EmbeddingBag, ReLU, BatchNorm1d`, and an MLP that registers its BatchNorm layers first, exported 10% or diverged,
+as in [WRONG-67](wrong-67-dead-channels.md). The first was a regression from [ACCURACY-25](accuracy-25-small-features.md).
+
+**Cause.** The rule for dead channels exempts a layer that normalizes the data, and recognized it only by the order of `model.modules()`.
+
+**Fix.** The layer loses the exemption once its input has required a gradient. A worker that was calibrating then begins again.
+Three of the tester's runs now end at 89.1, 89.0 and 81.4%, as their controls do.
+
+**Rejected, on paper.** Exempting every layer whose input needs no gradient would also exempt those behind frozen layers, whose channels can be nearly dead.
+
+**Cost.** One more undone step for such a model at a restart. A layer over embeddings that are concatenated with raw columns counts as hidden.
+
+**Test.** `test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration` in tests/pytorch/test_batch_norm_after_relu.py.
