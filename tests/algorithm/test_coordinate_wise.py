@@ -37,6 +37,15 @@ def test_buffer_on_which_a_majority_agrees_is_exact(dtype):
     assert aggregate_buffer(rows).tobytes() == value.tobytes()
 
 
+@pytest.mark.parametrize("dtype", [np.float64, np.float32, np.float16, ml_dtypes.bfloat16])
+def test_even_number_of_workers_commits_the_midpoint_and_keeps_equal_values_exact(dtype):
+    """WRONG-77"""
+    limits = ml_dtypes.finfo(dtype)
+    equal_values = [limits.max, limits.smallest_subnormal, -0.0, 1.1]
+    rows = np.array([[1, -limits.max, *equal_values], [2, limits.max, *equal_values]], dtype)
+    assert aggregate_buffer(rows).tobytes() == np.array([1.5, 0, *equal_values], dtype).tobytes()
+
+
 def test_large_integer_buffer_is_not_rounded():
     assert aggregate_buffer(np.array([[2**60 + 1], [2**60 + 3], [0]])) == [2**60 + 1]
 

@@ -142,6 +142,19 @@ def test_layer_that_has_diverged_twice_centers_its_outputs_in_the_next_round():
     assert outputs.mean().abs() < 0.1
 
 
+def test_buffers_fit_the_training_function_after_a_persistent_error_of_the_median():
+    """WRONG-77"""
+    statistics = FleetStatistics([1], [1e-5], local_steps=1)
+    buffers = own_statistics = np.array([[0.0], [1.0]])
+    for round_number in range(1, 111):
+        statistics.begin_round(round_number, buffers, 0.1)
+        statistics.record(1, own_statistics, batch_counts=1)
+        training_mean = statistics.compute_coefficients()[2, 0]
+        evaluation_mean = -buffers[0, 0]
+        buffers = statistics.finish_round(0) - [[1.0 * (round_number <= 100)], [0]]
+    assert evaluation_mean == pytest.approx(training_mean, abs=0.5)  # The anchor accounts for up to 0.3.
+
+
 def test_small_last_batch_does_not_widen_the_window():
     """ACCURACY-24"""
     layer = nn.BatchNorm1d(4)

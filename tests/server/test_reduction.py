@@ -71,7 +71,7 @@ def test_coordinate_wise_rules_are_exact(rule):
 
 
 @pytest.mark.parametrize(("worker_count", "rank_tolerance"), [(4, 0), (64, 0), (65, 4), (256, 8), (1000, 32)])
-def test_buffers_get_a_sent_value_near_the_median_with_attackers_in_one_site(worker_count, rank_tolerance):
+def test_buffers_get_a_value_near_the_median_with_attackers_in_one_site(worker_count, rank_tolerance):
     slicing = create_slicing(LARGE_BUFFER_SPECS)
     generator = np.random.default_rng(worker_count)
     layout = slicing.layout
@@ -86,8 +86,13 @@ def test_buffers_get_a_sent_value_near_the_median_with_attackers_in_one_site(wor
     result = reduce_over_sites(create_config(), slicing, slicing.indices[-1], payloads, np.ones(worker_count), 4)
     middle = (worker_count - 1) // 2
     for spec, values in columns.items():
-        nearby = values[middle - rank_tolerance : middle + rank_tolerance + 1]
-        assert (nearby == layout.get_view(spec, result).reshape(-1)).any(axis=0).all()
+        actual = layout.get_view(spec, result).reshape(-1)
+        if spec.dtype == "int64":
+            assert (values[middle - rank_tolerance : middle + rank_tolerance + 1] == actual).any(axis=0).all()
+        else:
+            midpoints = (values[:-1] + values[1:]) / 2 if worker_count % 2 == 0 else values
+            assert (midpoints[middle - rank_tolerance] <= actual).all()
+            assert (actual <= midpoints[middle + rank_tolerance]).all()
 
 
 @pytest.mark.parametrize("rule", ["spectral", "median"])

@@ -194,9 +194,7 @@ class FleetStatistics:
         """Returns the batch scales, the input scales and the shifts."""
         weights = self._compute_batch_weights()
         input_scales = (1 - weights) * np.exp(-self._committed[1])
-        sizes = np.sqrt(self._average_by_layer(self._offsets[0] ** 2))
-        offsets = self._offsets[0] / np.maximum(sizes / MAX_APPLIED_OFFSET, 1)
-        shifts = weights * offsets - input_scales * self._committed[0]
+        shifts = weights * self._limit_offsets(self._offsets[0]) - input_scales * self._committed[0]
         return np.stack([weights * np.exp(self._offsets[1]), input_scales, shifts])
 
     def get_next_step_count(self, step_count: int) -> int:
@@ -332,10 +330,19 @@ class FleetStatistics:
 
     def _convert_to_buffers(self, own: Doubles, offsets: Doubles, weights: Doubles) -> Doubles:
         log_deviations = own[1] - offsets[1]
-        fleet = np.stack([own[0] - offsets[0] * np.exp(log_deviations), log_deviations])
+        fleet = np.stack([own[0] - self._limit_offsets(offsets[0]) * np.exp(log_deviations), log_deviations])
         # The rest of the change passed through the committed statistics, so it is a part of what was learned.
         means, log_deviations = self._committed + weights * (fleet - self._committed)
         return np.stack([means, np.maximum(np.exp(2 * log_deviations) - self._epsilons, 0)])
+
+    def _limit_offsets(self, mean_offsets: Doubles) -> Doubles:
+        """Applies MAX_APPLIED_OFFSET, which training and the buffers must share to compute the same function."""
+        limited: Doubles = mean_offsets / np.maximum(self._compute_offset_sizes() / MAX_APPLIED_OFFSET, 1)
+        return limited
+
+    def _compute_offset_sizes(self) -> Doubles:
+        """Returns the root mean square of each layer's mean offsets."""
+        return np.sqrt(self._average_by_layer(self._offsets[0] ** 2))
 
     def _measure_offsets(self) -> Doubles:
         means, log_deviations = self._start - self._committed

@@ -8,7 +8,7 @@ import numpy as np
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels.interface import Channel
-from pullpush.protocol.layout import Array
+from pullpush.protocol.layout import Array, is_floating
 
 MAX_SUMMARY_ROWS = 64
 """The median is exact up to this many workers. Beyond it, up to 16 sites send about this many rows in all."""
@@ -16,7 +16,7 @@ _SEGMENT_BYTES = 2**14
 
 
 class BufferChannel(Channel):
-    """Commits each element's lower median: a value that a worker sent, so it is exact in every dtype."""
+    """Commits each element's median, the lower one for integers. A value on which most workers agree stays exact."""
 
     @property
     def size(self) -> int:
@@ -40,8 +40,14 @@ class BufferChannel(Channel):
         return _select_ranks(rows.view(self._get_dtype(segment)), _get_summary_ranks(contributor_count, site_count))
 
     def combine_rows(self, rows: Bytes, segment: slice) -> Bytes:
-        middle = (len(rows) - 1) // 2
-        return _select_ranks(rows.view(self._get_dtype(segment)), slice(middle, middle + 1)).reshape(-1)
+        dtype = self._get_dtype(segment)
+        middle_rows = _select_ranks(rows.view(dtype), slice((len(rows) - 1) // 2, len(rows) // 2 + 1)).view(dtype)
+        median, upper = middle_rows[0], middle_rows[-1]
+        if is_floating(median):  # BatchNorm's offsets would accumulate the bias of the lower median.
+            midpoint = median.astype(np.float64) / 2 + upper.astype(np.float64) / 2
+            median = np.where(median == upper, median, midpoint.astype(dtype))
+        result: Bytes = median.view(np.uint8)
+        return result
 
     def _get_dtype(self, segment: slice) -> np.dtype[Any]:
         return next(dtype for dtype, span in self.layout.buffer_runs if segment.start < span.stop)
