@@ -8,12 +8,14 @@ Usage: python -m pullpush.launcher.etcd.member CLUSTER_FILE MEMBER_NAME
 
 import contextlib
 import errno
+import os
 import secrets
 import shutil
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from pullpush import files
@@ -91,6 +93,30 @@ class _StartOptions:
     is_learner: bool = False
 
 
+@contextlib.contextmanager
+def _start_etcd(command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
+    """Copies etcd's output to standard error. Writing there itself, etcd would die of SIGPIPE if the reader is gone."""
+
+    def copy_output() -> None:
+        with open(read_descriptor, "rb") as reader:
+            for line in reader:
+                with contextlib.suppress(OSError):
+                    os.write(2, line)
+
+    read_descriptor, write_descriptor = os.pipe()
+    thread = threading.Thread(target=copy_output, daemon=True)
+    thread.start()
+    with (
+        open(write_descriptor, "wb") as writer,
+        subprocess.Popen(command, env=build_environment(), stdout=writer, stderr=writer) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.kill()
+    thread.join(timeout=5)
+
+
 class EtcdMember:
     """One `role = "etcd"` entry of the cluster file."""
 
@@ -112,11 +138,8 @@ class EtcdMember:
             start = self._wait_for_start(is_resumable)
             command = [*build_command(self.config, self.spec), *version_flags, *start.flags]
             monitor = EtcdMonitor(self.config, self.spec, self._gateway, self._directory, is_learner=start.is_learner)
-            with subprocess.Popen(command, env=build_environment()) as process:
-                try:
-                    stop_reason = monitor.wait_for_stop_reason(process)
-                finally:
-                    process.kill()
+            with _start_etcd(command) as process:
+                stop_reason = monitor.wait_for_stop_reason(process)
             is_disk_unusable = monitor.is_disk_unusable
             if stop_reason:
                 self._log_change(f"stopped etcd: {stop_reason}")
