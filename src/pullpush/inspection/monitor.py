@@ -17,7 +17,13 @@ from pullpush.inspection.console import console, print_message
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.records import Record
-from pullpush.storage.failure_file import OVERDUE_REASON, read_failure_file, remove_failure_file, write_failure_file
+from pullpush.storage.failure_file import (
+    OVERDUE_REASON,
+    read_failure_file,
+    read_unresumed_failure,
+    remove_failure_file,
+    write_failure_file,
+)
 
 _EVENT_TIMEOUT_SECONDS = 0.05
 _STATUS_INTERVAL_SECONDS = 0.5
@@ -91,7 +97,10 @@ class RunMonitor:
             return
         with contextlib.suppress(UnavailableError):
             self._handle_event(client.get_status())
-        if (failure := client.get_failure()) not in (None, OVERDUE_REASON):
+        failure = client.get_failure()
+        if not failure and read_failure_file(self.config):
+            failure = read_unresumed_failure(self.config.path.parent, client.get_head().round)
+        if failure not in (None, OVERDUE_REASON):
             raise RunFailedError(f"the run failed: {failure}")
 
     def _handle_event(self, event: Record | RunStatus | str | Exception) -> None:

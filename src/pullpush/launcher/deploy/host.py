@@ -19,7 +19,7 @@ from pullpush.launcher.deploy.bundles import (
     list_server_credentials,
     list_worker_credentials,
 )
-from pullpush.launcher.deploy.leader_probe import OverdueMonitor, is_worker_needed
+from pullpush.launcher.deploy.leader_probe import OverdueMonitor, check_early_exit, is_worker_needed
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
@@ -126,6 +126,10 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
         _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
     if config_errors:
         raise config_errors[0]
+    if not any(process.has_final_model() for process in processes.values()):
+        with contextlib.suppress(ConfigError):  # An invalid edit, which the run ignores.
+            config = Config.load(config.path)
+        check_early_exit(config, indices)
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:

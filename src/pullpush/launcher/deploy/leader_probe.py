@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pullpush.client.operations import call_leader
 from pullpush.config import Config
-from pullpush.errors import ConfigError, OverdueError, RefusedError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, CrashLoopError, OverdueError, RefusedError, RunFailedError, UnavailableError
 from pullpush.logs import log_event
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Announcement
@@ -32,6 +32,17 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
         log_event(f"{error}, so it is not restarted")
         return False
     return not (head and head.is_final)
+
+
+def check_early_exit(config: Config, indices: Sequence[int]) -> None:
+    """Raises CrashLoopError if the run is unfinished, and has no quorum without the exited workers `indices`."""
+    remaining_count = config.worker_count - len(config.revoked_workers.union(indices))
+    with contextlib.suppress(_RevokedError):
+        if remaining_count < config.quorum and (head := _read_head(config.path, indices[0])) and not head.is_final:
+            raise CrashLoopError(
+                f"this host's workers exited with code 0 before the run ended, after round {head.round}, which leaves "
+                f"{remaining_count} workers for a quorum of {config.quorum}; let the script's loop run to its end"
+            )
 
 
 class OverdueMonitor:

@@ -26,6 +26,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.layout import Layout
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
@@ -65,16 +66,19 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         now = datetime.now(UTC)
         findings = [*check_placement(config, head.revoked if head else ()), *check_certificates(config, now)]
         findings += [Finding("error", "placement", problem) for problem in member_problems]
+        manifest = None
         if head:
             try:
                 with contextlib.suppress(UnavailableError):
+                    manifest = client.get_manifest()
                     check_initial_model(config, client.get_records(0, 0)[0])
+                    manifest.check_config(config)
             except ConfigError as error:
                 findings.append(Finding("error", "model", str(error)))
     if not (head and head.commit.is_final):
         findings += check_deadline(config, health, now)
     findings += [*_check_hosts(config, health), *asyncio.run(_check_links(config, health, layout))]
-    return findings + list(check_disks(config, layout, health.replicas))
+    return findings + list(check_disks(config, layout, health.replicas, manifest))
 
 
 def check_deadline(config: Config, health: ServerHealth, now: datetime) -> Iterator[Finding]:
@@ -154,29 +158,34 @@ def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
             yield Finding("warning" if expiry > end else "error", "certificates", message)
 
 
-def estimate_replica_bytes(config: Config, layout: Layout, first_round: int) -> int:
-    """Returns the bytes that a replica stores for the rounds from `first_round` to the last."""
-    round_count = config.run.rounds + 1 - first_round
+def estimate_replica_bytes(config: Config, layout: Layout, first_round: int, manifest: Manifest | None = None) -> int:
+    """Returns the bytes that a replica stores from `first_round` on. Round 0's `manifest` overrides `config`."""
+    settings = manifest.settings if manifest else {}
+    download_bits = (manifest or config.algorithm).download_bits
+    snapshot_interval = (manifest or config.run).snapshot_interval
+    round_count: int = settings.get("run.rounds", config.run.rounds) + 1 - first_round
     channel_bytes = sum(channel.size for channel in create_channels(CHANNELS, layout).values())
-    round_bytes = get_encoded_size(layout.value_count, config.algorithm.download_bits) + channel_bytes
+    round_bytes = get_encoded_size(layout.value_count, download_bits) + channel_bytes
     round_bytes += _RECORD_BYTES_PER_WORKER * config.worker_count + 3 * _FILE_OVERHEAD_BYTES
     part_count = choose_slice_count(config, layout) + len(CHANNELS)
     snapshot_bytes = 8 * layout.value_count + channel_bytes + part_count * _FILE_OVERHEAD_BYTES
-    snapshot_count = math.ceil(round_count / config.run.snapshot_interval)
+    snapshot_count = math.ceil(round_count / snapshot_interval)
     constant_bytes = layout.constant_size + _MANIFEST_BYTES_PER_TENSOR * len(layout.specs) if first_round == 0 else 0
     rule_state = FilterState(np.zeros(0, np.float32), config.worker_count, len(layout.get_specs("parameter")))
     rule_bytes = 2 * rule_state.values.nbytes  # The head's and the open round's.
     return round_count * round_bytes + snapshot_count * snapshot_bytes + constant_bytes + rule_bytes
 
 
-def check_disks(config: Config, layout: Layout, statuses: Mapping[str, ReplicaStatus]) -> Iterator[Finding]:
+def check_disks(
+    config: Config, layout: Layout, statuses: Mapping[str, ReplicaStatus], manifest: Manifest | None = None
+) -> Iterator[Finding]:
     """Compares each replica host's free space with what its replicas will store."""
     required_bytes: Counter[str] = Counter()
     free_bytes = {}
     for name, status in statuses.items():
         host = config.servers[name].host
         first_round = status.head.commit.schedule_round + 1 if status.head else 0
-        required_bytes[host] += estimate_replica_bytes(config, layout, first_round)
+        required_bytes[host] += estimate_replica_bytes(config, layout, first_round, manifest)
         free_bytes[host] = status.free_bytes
         if status.problem:
             yield Finding("warning", "replica", f"{name}: {status.problem}")
