@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from os import PathLike
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 
@@ -36,6 +36,7 @@ from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
+from pullpush.worker.views import ViewDict, copy_into_view
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,7 @@ class ArrayWorker:
 
     `tensors` holds the round's start after `begin_round`, and must hold the local model at `finish_round`. Its
     parameters are float32 views of `parameters`. After each local step, add `learning_rate * correction` to them.
+    Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory.
     """
 
     def __init__(
@@ -109,6 +111,15 @@ class ArrayWorker:
     def min_local_steps(self) -> int:
         """The fewest steps that the servers accept in the open round."""
         return min(self._min_local_steps, self._local_steps)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        current = vars(self).get(name)
+        if name in ("parameters", "start", "correction") and current is not None:
+            copy_into_view(current, value, name)
+        elif isinstance(current, ViewDict):
+            current.assign_entries(value)
+        else:
+            super().__setattr__(name, value)
 
     def __enter__(self) -> Self:
         return self
@@ -177,7 +188,7 @@ class ArrayWorker:
             raise RuntimeError("finish_round needs a round from begin_round")
         if len(schedule_digest) > 16:
             raise ValueError(f"schedule_digest has {len(schedule_digest)} characters; the limit is 16")
-        self._store_assigned_tensors()
+        self.tensors.check_assignments()
         stopped_at = time.monotonic()
         train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
         # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
@@ -254,23 +265,11 @@ class ArrayWorker:
         self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction)
         self._correction_files.load_correction(self.verified_commit.round)
         state = self._committed.state
-        self.channel_values = {name: np.zeros_like(value) for name, value in state.channel_values.items()}
+        self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
-        self.tensors = self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants)
-        self._views = dict(self.tensors)
+        self.tensors = ViewDict(self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants))
         bits = self.config.algorithm.upload_bits
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
-
-    def _store_assigned_tensors(self) -> None:
-        """Copies each array that the caller assigned to an entry of `tensors` into the view that it replaced."""
-        if names := self.tensors.keys() ^ self._views.keys():
-            raise ValueError(f"entry {min(names)!r} was added to `tensors` or removed from it")
-        for name, view in self._views.items():
-            if (array := self.tensors[name]) is not view:
-                if np.shape(array) != view.shape:
-                    raise ValueError(f"tensors[{name!r}] has shape {np.shape(array)}, but the run's is {view.shape}")
-                view[...] = array
-                self.tensors[name] = view
 
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))
