@@ -18,6 +18,9 @@ CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
 CONTRIBUTION_SUFFIX = ".contributed"
 FINAL_ROUND_SUFFIX = ".finished"
 PID_SUFFIX = ".worker-pid"
+ENDED_TOKENS_SUFFIX = ".ended-tokens"
+TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
+"""Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
 EMPTY_SHARD_CAUSE = "its shard is empty, or smaller than one batch with drop_last=True"
 """Ends the message of the one ConfigError that concerns a single worker's data, not the script."""
 
@@ -37,10 +40,22 @@ def record_config_error(message: str) -> None:
 
 
 def record_worker_pid() -> None:
-    """Tells the launcher that this process is the worker, so that a restart kills it in any session."""
+    """Tells the launcher that this process is the worker, so that a restart kills it in any session.
+
+    Exits if the launcher has ended this start already. The launcher writes the token before it reads the pid, so
+    either it finds the pid, or the second check finds the token.
+    """
     if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
+        _exit_if_replaced(Path(path))
         with contextlib.suppress(OSError):
             Path(path).with_suffix(PID_SUFFIX).write_text(str(os.getpid()))
+        _exit_if_replaced(Path(path))
+
+
+def _exit_if_replaced(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        if os.environ.get(TOKEN_VARIABLE) in path.with_suffix(ENDED_TOKENS_SUFFIX).read_text("latin-1").split():
+            raise SystemExit("pullpush: exiting, because this worker's wrapper has died and the launcher replaces it")
 
 
 def record_contribution() -> None:

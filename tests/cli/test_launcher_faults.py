@@ -296,21 +296,37 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
     assert (tmp_path / "killed").exists() and (tmp_path / "run" / "model.safetensors").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-57: before it creates its Worker, such a process looks like a daemon")
-def test_starting_worker_in_its_own_session_ends_with_its_wrapper(tmp_path):
-    process = ManagedProcess("worker", ["sh", "-c", "setsid sleep 60; true"], None)
-    process.collect_config_errors(tmp_path)
-    process.start()
-    wrapper = psutil.Process(process.pid)
-    orphan = wait_until(lambda: next((child for child in wrapper.children() if child.name() == "sleep"), None))
-    wrapper.kill()
-    process.wait()
-    process.kill()
+def test_starting_worker_in_its_own_session_does_not_displace_its_replacement(tmp_path):
+    """HANG-57"""
+    script = """
+import os, pathlib, signal, time, numpy, pullpush
+
+def wait_for_file(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+
+tensors = {"weight": numpy.zeros(4, "f")}
+if os.path.exists("killed"):
+    pathlib.Path("replaced").touch()
+    wait_for_file("constructed")
+elif "PULLPUSH_INITIAL_MODEL_OUTPUT" not in os.environ:
+    pathlib.Path("killed").touch()
+    os.kill(os.getppid(), signal.SIGKILL)
+    wait_for_file("replaced")
     try:
-        wait_until(lambda: not is_alive(orphan), 1)
+        orphan = pullpush.ArrayWorker(tensors)
+        orphan.begin_round()
     finally:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            orphan.kill()
+        pathlib.Path("constructed").touch()
+    time.sleep(300)
+with pullpush.ArrayWorker(tensors) as worker:
+    while worker.begin_round():
+        worker.finish_round(1, 1.0)
+"""
+    options = ["--workers", 1, "--rounds", 3, "--local-steps", 1, "--no-etcd", "--output-directory", tmp_path / "run"]
+    command = ["sh", "-c", 'setsid "$0" -c "$1"; exit $?', sys.executable, script]
+    run_pullpush("run", *options, "--", *command, cwd=tmp_path, timeout=180)
+    assert (tmp_path / "constructed").exists() and (tmp_path / "run" / "model.safetensors").exists()
 
 
 def test_guard_of_a_nested_launcher_lacks_the_outer_token(monkeypatch):

@@ -13,15 +13,20 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.config_error_file import CONFIG_ERROR_FILE_VARIABLE, CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, PID_SUFFIX
+from pullpush.config_error_file import (
+    CONFIG_ERROR_FILE_VARIABLE,
+    CONTRIBUTION_SUFFIX,
+    ENDED_TOKENS_SUFFIX,
+    FINAL_ROUND_SUFFIX,
+    PID_SUFFIX,
+    TOKEN_VARIABLE,
+)
 from pullpush.errors import ConfigError, WorkerConfigError
 
 STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
 _LOG_TAIL_BYTES = 8192
 _COMMAND_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENOEXEC, errno.ELOOP, errno.ENAMETOOLONG)
-_TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
-"""Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
 
 # Leads a child's process group, and reads the child's pid from descriptor 1. Its second `read` returns once this
 # process has exited, even by SIGKILL. Its working directory stays that of the original child if the pid is reused.
@@ -81,14 +86,14 @@ def _kill_orphans(worker_pids: Mapping[str, int | None]) -> None:
 
 
 def _kill_marked_processes(should_kill: Callable[[int, str], bool]) -> None:
-    """Kills processes by their pid and their _TOKEN_VARIABLE, on Linux. Repeats until none has forked."""
+    """Kills processes by their pid and their TOKEN_VARIABLE, on Linux. Repeats until none has forked."""
     killed_paths: set[Path] = set()
     killed_count = -1
     while len(killed_paths) > killed_count:
         killed_count = len(killed_paths)
         for path in set(Path("/proc").glob("[0-9]*")) - killed_paths:
             with contextlib.suppress(OSError):
-                match = re.search(rf"{_TOKEN_VARIABLE}=(\w+)", (path / "environ").read_text("latin-1"))
+                match = re.search(rf"{TOKEN_VARIABLE}=(\w+)", (path / "environ").read_text("latin-1"))
                 if match and should_kill(int(path.name), match[1]):
                     os.kill(int(path.name), signal.SIGKILL)
                     killed_paths.add(path)
@@ -168,7 +173,7 @@ class ManagedProcess:
                 stdin=_get_guard_pipe(),
                 stdout=pid_reader,
                 stderr=null,
-                env={name: value for name, value in os.environ.items() if name != _TOKEN_VARIABLE},
+                env={name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE},
                 process_group=0,
             )
             try:
@@ -177,7 +182,7 @@ class ManagedProcess:
                     stdin=null,
                     stdout=log,
                     stderr=log,
-                    env={**os.environ, **self.environment, _TOKEN_VARIABLE: token},
+                    env={**os.environ, **self.environment, TOKEN_VARIABLE: token},
                     process_group=self._guard.pid,
                 )
             except OSError as error:
@@ -221,6 +226,12 @@ class ManagedProcess:
         if guard:
             guard.wait()
         token, self._token = self._token, None
+        if token and self._config_error_path:  # For an orphan in another session that has yet to create its Worker.
+            with (
+                contextlib.suppress(OSError),
+                self._config_error_path.with_suffix(ENDED_TOKENS_SUFFIX).open("a") as file,
+            ):
+                print(token, file=file)
         return {token: self._read_worker_pid()} if token else {}
 
     def _read_worker_pid(self) -> int | None:
@@ -243,6 +254,8 @@ class ManagedProcess:
         """Makes every later start record its ConfigError in `directory`, for `read_config_error`."""
         directory.mkdir(parents=True, exist_ok=True)
         self._config_error_path = directory / f"{self.name}.error"
+        with contextlib.suppress(OSError):  # The processes of an earlier launcher ended with it.
+            self._config_error_path.with_suffix(ENDED_TOKENS_SUFFIX).unlink()
         self.environment[CONFIG_ERROR_FILE_VARIABLE] = str(self._config_error_path)
 
     def has_contributed(self) -> bool:
