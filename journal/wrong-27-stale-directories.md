@@ -6,6 +6,8 @@ Readers now compare the run ids. `server` records the inode of its lock file, wh
 
 The original directory of a run that moved to another machine under the same host name keeps its inode. Two further signs mark it as outdated: the name no longer leads to this machine, nor to the addresses that it had when `server` started; or a reader of that directory has seen the replicas answer with a round that the directory lacks. Cost: a name lookup for each read of a stopped, unfinished run.
 
-If the name still has the same address, as `localhost` or a floating address does, and no reader here has seen a later round, this machine holds no evidence of the move. Its directory is then the same as that of a run that was only stopped.
+A copy on the same machine or file system has the same address. `server` therefore lists the paths at which it has used the run, in each of those directories that it can still write, and a reader states no head if one of them has a later round. A plain mark was not taken, because a trial restore of a backup would then make the original unreadable.
+
+**Open.** If the copy's servers cannot see the original, the name still has the same address, as `localhost` or a floating address does, and no reader here has seen a later round, this machine holds no evidence of the move. Its directory is then the same as that of a run that was only stopped, which the manual promises to read.
 
 Test: tests/inspection/test_data_origin.py.

@@ -100,8 +100,20 @@ def test_directory_has_no_head_once_a_reader_has_seen_a_later_round(cluster, tmp
         read_head_round(original)
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-27: nothing in the old directory shows that a copy has taken over")
-def test_directory_has_no_head_once_servers_use_its_copy_at_the_same_address(run, tmp_path):
-    serve_directory(shutil.copytree(run, tmp_path / "copy"))
-    with pytest.raises(UnavailableError):
+ANOTHER_MACHINE = pytest.mark.xfail(strict=True, reason="WRONG-27: nothing shows that a remote copy has taken over")
+
+
+@pytest.mark.parametrize("is_visible", [True, pytest.param(False, marks=ANOTHER_MACHINE)])
+def test_directory_has_no_head_once_servers_use_its_copy_at_the_same_address(run, tmp_path, is_visible):
+    copy = shutil.copytree(run, tmp_path / "copy")
+    current_path = run if is_visible else run.rename(tmp_path / "hidden")
+    serve_directory(copy)
+    current_path.rename(run)
+    assert read_head_round(run) == 5
+    for directory in run.glob("data/replica-*"):
+        truncate_history(directory, 2)
+    assert read_head_round(copy) == 5
+    with pytest.raises(UnavailableError, match="may have later rounds"):
         read_head_round(run)
+    (copy / "data" / "run.id").write_text("second")
+    assert read_head_round(run) == 2

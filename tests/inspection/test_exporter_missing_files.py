@@ -1,6 +1,7 @@
 """A running exporter outlives the absence of its run's files."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -57,3 +58,16 @@ def test_exporter_of_an_archive_outlives_its_extension(archive, tmp_path):
         collector.refresh()
         collector._client.close()
     assert collector.registry.get_sample_value("pullpush_round") == last_round
+
+
+def test_exporter_does_not_report_a_missing_archive_as_archived(archive, tmp_path):
+    directory = shutil.copytree(archive, tmp_path / "copy")
+    with Client(directory) as client:
+        collector = RunCollector(client, RunFiles.locate(directory))
+        directory.rename(tmp_path / "moved")
+        collector.refresh()
+        assert collector.registry.get_sample_value("pullpush_state", {"state": "no-leader"}) == 1
+        (tmp_path / "moved").rename(directory)
+        collector.refresh()
+        collector._client.close()
+    assert collector.registry.get_sample_value("pullpush_round")

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from pullpush.client import Client
 from pullpush.config import Config
-from pullpush.errors import UnavailableError
+from pullpush.errors import ConfigError, UnavailableError
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import DOWN_WEIGHTED_WINDOW, LEFT_OUT_WINDOW, LeftOutWorker, RunStatistics
 from pullpush.inspection.server_health import ServerHealth, probe_servers
@@ -95,6 +95,8 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in records})
         overview.accuracy = evaluations[-1].accuracy if evaluations else None
         return overview, recent
+    if not config:
+        raise ConfigError(f"the rounds of the archive {files.source} are missing")
     return overview, None
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import os
 import socket
 from collections.abc import Sequence
 from pathlib import Path
@@ -22,11 +23,34 @@ def record_origin(config: Config, host: str) -> None:
     """Stores the inode of the lock file of `pullpush server`. A rename keeps the inode, and a copy does not."""
     path = _get_server_file(config, host, "origin")
     address_path = _get_server_file(config, host, "address")
+    with contextlib.suppress(OSError):
+        _record_directory(config, host)
     with contextlib.suppress(OSError):  # Servers must start on a full disk too.
         path.unlink(missing_ok=True)
         address_path.unlink(missing_ok=True)
         write_durably(path, [str(_get_server_file(config, host, "lock").stat().st_ino).encode()])
         write_durably(address_path, [" ".join(_resolve_addresses(host)).encode()])
+
+
+def _record_directory(config: Config, host: str) -> None:
+    """Adds the data directory to the list of those that this run's servers have used, in each of them."""
+    path = _get_server_file(config, host, "paths")
+    directories = {*_list_used_directories(config, host), path.parent.resolve()}
+    for directory in directories:
+        with contextlib.suppress(OSError):
+            write_durably(directory / path.name, [b"\0".join(map(os.fsencode, sorted(directories)))])
+
+
+def _list_used_directories(config: Config, host: str) -> list[Path]:
+    """Returns the directories of `_record_directory` that still hold this run on this machine."""
+    path = _get_server_file(config, host, "paths")
+    directories = []
+    for name in path.read_bytes().split(b"\0") if path.exists() else ():
+        directory = Path(os.fsdecode(name))
+        with contextlib.suppress(OSError):
+            if (directory / RUN_ID_FILE_NAME).read_bytes() == path.with_name(RUN_ID_FILE_NAME).read_bytes():
+                directories.append(directory)
+    return directories
 
 
 def _resolve_addresses(host: str) -> set[str]:
@@ -62,10 +86,16 @@ def _read_live_round(path: Path) -> int:
 
 
 def is_data_outdated(config: Config, last_round: int) -> bool:
-    """Returns whether the run has moved: a reader saw a later round, or the host's name leads to another machine."""
+    """Returns whether the run has moved: a reader or a copy has a later round, or the host is another machine."""
     if _read_live_round(config.resolve_path(config.run.data_directory, _LIVE_ROUND_FILE_NAME)) > last_round:
         return True
     host = config.get_servers("replica")[0].host
+    with contextlib.suppress(OSError):
+        for directory in _list_used_directories(config, host):
+            stores = [Store(directory / replica.name) for replica in config.get_servers("replica")]
+            is_copy = not directory.samefile(config.resolve_path(config.run.data_directory))
+            if is_copy and any(store.find_last_round() > last_round for store in stores):
+                return True
     with contextlib.suppress(OSError):
         recorded = _get_server_file(config, host, "address").read_text(errors="replace").split()
         if recorded and (addresses := _resolve_addresses(host)):
