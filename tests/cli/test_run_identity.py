@@ -18,6 +18,8 @@ from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, OverdueError, RunFailedError
 from pullpush.inspection.outcome import check_run_outcome
+from pullpush.launcher.local.default_directory import select_default_directory
+from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.local.model_similarity import is_resampled
 from pullpush.storage.failure_file import write_failure_file
@@ -331,3 +333,16 @@ def test_unedited_script_resumes_with_other_rounding_and_without_its_first_worke
         assert "the script is wrong" in result.stderr
     result = run_pullpush(*arguments, cwd=tmp_path, env=os.environ | {"FAIL_AT": "0", "BROKEN_RANK": "0"})
     assert "Resuming without comparing" in result.stderr
+
+
+def test_last_round_that_committed_during_an_overdue_export_is_exported_with_a_later_deadline(tmp_path, monkeypatch):
+    write_script(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    run_pullpush("run", "--finish-by", "1h", *RUN_ARGUMENTS[1:])
+    [path] = tmp_path.glob("runs/*/summary.json")
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"is_final": False}))
+    config = Config.load(path.with_name("cluster.toml"))
+    replace(config.document, run=replace(config.run, finish_by=datetime(2020, 1, 1, tzinfo=UTC))).save(config.path)
+    assert select_default_directory("run", LaunchRecord.load(path.parent).options, "1h").name == f"{path.parent.name}-2"
+    run_pullpush("run", "--finish-by", "2h", *RUN_ARGUMENTS[1:])
+    assert json.loads(path.read_text())["is_final"]

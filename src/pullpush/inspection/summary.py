@@ -23,9 +23,17 @@ OUTPUT_FILE_NAMES = (MODEL_FILE_NAME, ROUNDS_FILE_NAME, SUMMARY_FILE_NAME)
 
 
 class _OutputCommit(msgspec.Struct):
-    """The field that summary.json shares with each line of rounds.jsonl."""
+    """The fields that summary.json shares with each line of rounds.jsonl."""
 
     model_hash: str
+    is_final: bool = True
+
+
+def has_unfinished_summary(output_directory: Path) -> bool:
+    """Returns whether summary.json describes a round before the run's last."""
+    with contextlib.suppress(OSError, ValueError):
+        return not msgspec.json.decode((output_directory / SUMMARY_FILE_NAME).read_bytes(), type=_OutputCommit).is_final
+    return False
 
 
 def describe_record(record: Record) -> dict[str, Any]:
