@@ -6,7 +6,7 @@ The advised later `--finish-by` then trained a new run from round 0, and the fin
 **Cause.** A run counted as ended if it had a final round and any export.
 
 **Fix.** If `summary.json` describes an earlier round, the run has ended only for the same, passed `--finish-by`. Another value exports the final model.
-The summary decides, not a flag in `launch.json`, so this also holds for runs of earlier releases.
+This also holds for runs of earlier releases. Without the summary, a flag in `launch.json` decides.
 
 **Not taken.** Stopping the workers before the export: contributions that have arrived can still commit.
 

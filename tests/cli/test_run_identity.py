@@ -346,3 +346,12 @@ def test_last_round_that_committed_during_an_overdue_export_is_exported_with_a_l
     assert select_default_directory("run", LaunchRecord.load(path.parent).options, "1h").name == f"{path.parent.name}-2"
     run_pullpush("run", "--finish-by", "2h", *RUN_ARGUMENTS[1:])
     assert json.loads(path.read_text())["is_final"]
+
+
+def test_exported_run_gets_a_successor_after_its_rounds_were_deleted(tmp_path, monkeypatch):
+    write_script(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    directory = tmp_path / json.loads(run_pullpush(*RUN_ARGUMENTS).stdout)["output_directory"]
+    for name in ("data/replica-0", "data/replica-1", "data", "summary.json"):
+        shutil.move(directory / name, tmp_path)
+        assert select_default_directory("run", LaunchRecord.load(directory).options, None).name == f"{directory.name}-2"

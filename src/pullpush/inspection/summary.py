@@ -29,11 +29,11 @@ class _OutputCommit(msgspec.Struct):
     is_final: bool = True
 
 
-def has_unfinished_summary(output_directory: Path) -> bool:
-    """Returns whether summary.json describes a round before the run's last."""
+def is_summary_final(output_directory: Path) -> bool | None:
+    """Returns whether summary.json describes the run's final round, or None if it cannot be read."""
     with contextlib.suppress(OSError, ValueError):
-        return not msgspec.json.decode((output_directory / SUMMARY_FILE_NAME).read_bytes(), type=_OutputCommit).is_final
-    return False
+        return msgspec.json.decode((output_directory / SUMMARY_FILE_NAME).read_bytes(), type=_OutputCommit).is_final
+    return None
 
 
 def describe_record(record: Record) -> dict[str, Any]:

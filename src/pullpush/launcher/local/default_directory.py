@@ -10,7 +10,7 @@ import msgspec
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.files import compute_hash
 from pullpush.inspection.console import print_message
-from pullpush.inspection.summary import has_unfinished_summary
+from pullpush.inspection.summary import is_summary_final
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import has_stored_final_round
 
@@ -37,8 +37,10 @@ def _has_ended(directory: Path, finish_by: str | None) -> bool:
     config = Config.load(directory / CLUSTER_FILE_NAME)
     deadline = config.run.finish_by if finish_by == record.finish_by else None
     is_overdue = deadline is not None and deadline < datetime.now(UTC)
-    if not has_stored_final_round(config):
+    if (is_export_final := is_summary_final(directory)) is None:
+        is_export_final = record.is_export_final
+    if not (is_export_final or has_stored_final_round(config)):  # An exported run's rounds may have been deleted.
         return is_overdue
     # The last round can commit during the export for a missed deadline.
-    needs_export = record.is_export_pending or (has_unfinished_summary(directory) and not is_overdue)
+    needs_export = record.is_export_pending or (is_export_final is False and not is_overdue)
     return not needs_export or bool(record.list_changed_inputs())

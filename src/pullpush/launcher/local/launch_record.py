@@ -24,6 +24,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """From `compute_input_hashes`, as of the last launch that trained."""
     is_export_pending: bool = False
     """Whether a launch has trained since the output files were last written."""
+    is_export_final: bool | None = None
+    """Whether the last export was of the final round. Earlier releases recorded that only in summary.json."""
     has_trained: bool = False
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
     active_until: float | None = None

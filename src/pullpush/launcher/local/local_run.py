@@ -177,7 +177,7 @@ class LocalRun:
                 summary = write_run_outputs(
                     client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
                 )
-            self._save_record(is_export_pending=False)
+            self._save_record(is_export_pending=False, is_export_final=summary["is_final"])
             if monitor.is_final:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
