@@ -72,7 +72,7 @@ class Chain:
                 await self.source.replay_commits(self._state, [record.commit])
                 if self.slicing.list_stored_parts(record.round):
                     await asyncio.to_thread(self._state.check_hash, record.commit)
-                    await asyncio.to_thread(write_snapshot, self.store, self._state, record.commit)
+                    await self._restore_snapshot(record.commit)
             await asyncio.to_thread(self._state.check_hash, head.commit)
             self._candidate.constants[:] = self._state.constants
             for path in self.store.rounds_directory.glob("*.*.aggregate"):
@@ -83,6 +83,17 @@ class Chain:
         self.head = head
         self.is_loaded = True
         self.changed.notify()
+
+    async def _restore_snapshot(self, commit: Commit) -> None:
+        """Stores the state as the snapshot of `commit`. On a full disk, a copy of the state becomes the pending one."""
+        try:
+            await asyncio.to_thread(write_snapshot, self.store, self._state, commit)
+        except OSError:
+            state = ModelState(self.slicing)
+            for index in self.slicing.list_stored_parts(commit.round):
+                payload = np.concatenate(self._state.get_snapshot_part(commit.round, index))
+                state.load_snapshot_part(commit.round, index, payload)
+            self._start_snapshot(state, commit)
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
@@ -145,6 +156,14 @@ class Chain:
                 if self._snapshot is pending:
                     self._start_snapshot(*pending[:2])
                 raise
+
+    def get_pending_snapshot_part(self, commit: Commit, index: int) -> Bytes | None:
+        """Returns a copy of one part of the snapshot of `commit`, if that is not on the disk yet."""
+        if self._snapshot:
+            state, pending_commit, task = self._snapshot
+            if pending_commit == commit and (not task.done() or task.exception()):
+                return np.concatenate(state.get_snapshot_part(commit.round, index))
+        return None
 
     def _check_divergence(self, tensors: Mapping[str, Array]) -> None:
         """Refuses a candidate that is not finite or whose RMS jumps. Workers' updates to it could stay finite."""

@@ -1,6 +1,7 @@
 """The requests that read a replica's stored rounds."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -104,7 +105,10 @@ class ReplicaReads:
         if index not in self._chain.slicing.list_stored_parts(commit.round):
             raise RefusedError("not-found", f"round {commit.round} has no snapshot part {index}")
         if commit.round >= self._chain.head_round - 1:
-            await self._chain.wait_for_snapshot()
+            with contextlib.suppress(OSError):
+                await self._chain.wait_for_snapshot()
+        if (payload := self._chain.get_pending_snapshot_part(commit, index)) is not None:  # The disk is full.
+            return payload
         return await _report_damage(call, source.read_snapshot_part(commit, index))
 
     async def _handle_filter(self, call: Call) -> Bytes:
