@@ -1,7 +1,6 @@
 """Turns a loader into an endless stream of batches that a restarted worker does not replay from its beginning."""
 
 import contextlib
-import dataclasses
 import itertools
 import random
 import time
@@ -14,6 +13,7 @@ from torch.utils.data import DataLoader, IterableDataset
 
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.batch_fingerprint import Fingerprint, compute_fingerprint, find_equal_arrays
 
 Batch = TypeVar("Batch")
 
@@ -117,32 +117,39 @@ def _has_fixed_start(sampler: Iterable[Any], components: list[Any], first_epoch:
     first_indices = []
     for epoch in (0, first_epoch):
         _set_epoch(components, epoch)
-        first_indices.append(list(itertools.islice(sampler, 1)))
-    return bool(first_indices[0]) and _are_equal(*first_indices)
+        first_indices.append(compute_fingerprint(list(itertools.islice(sampler, 1))))
+    return bool(first_indices[0]) and first_indices[0] == first_indices[1]
 
 
 def _resume_stream(
     loader: Iterable[Batch], components: list[Any], past_step_count: int, is_first_call: bool
 ) -> Iterator[Batch] | None:
     """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch."""
+    batches: list[Batch] = []
+
+    def read_fingerprint(source: Iterable[Batch]) -> Fingerprint:
+        new_batches = list(itertools.islice(source, 1))
+        batches.extend(new_batches)
+        return compute_fingerprint(new_batches)
+
     _set_epoch(components, 0)
     with _fork_generators(components) if is_first_call else contextlib.nullcontext():
-        first = list(itertools.islice(loader, 1))
-    if not first:
+        first = read_fingerprint(loader)
+    if not batches:
         return None
+    if any(callable(getattr(component, "set_epoch", None)) for component in components):
+        batches.clear()  # The batch of epoch 0 could be a replay.
     _set_epoch(components, past_step_count)
     stream = itertools.islice(loader, None)
-    second = list(itertools.islice(stream, 1))
-    if not _are_equal(first, second):
+    second = read_fingerprint(stream)
+    if first != second:
         # Labels identify the samples despite augmentation, unless they are noise or all batches have the same.
-        third: list[Batch] = []
-        fourth: list[Batch] = []
-        if label_indices := _find_equal_arrays(first, second):
+        if label_paths := find_equal_arrays(first, second):
             stream = itertools.islice(loader, None)
-            third, fourth = list(itertools.islice(stream, 1)), list(itertools.islice(stream, 1))
-        if label_indices & _find_equal_arrays(second, third) <= _find_equal_arrays(third, fourth):
-            has_epochs = any(callable(getattr(component, "set_epoch", None)) for component in components)
-            return itertools.chain([] if has_epochs else first, second, third, fourth, stream)
+            third, fourth = read_fingerprint(stream), read_fingerprint(stream)
+            label_paths &= find_equal_arrays(second, third) - find_equal_arrays(third, fourth)
+        if not label_paths:
+            return itertools.chain(batches, stream)
     del stream  # Stops its loader workers.
     return _skip_stream(loader, past_step_count)
 
@@ -165,47 +172,6 @@ def _fork_generators(components: list[Any]) -> Iterator[None]:
 def _list_generators(components: list[Any]) -> list[torch.Generator]:
     generators = (getattr(component, "generator", None) for component in components)
     return [generator for generator in generators if isinstance(generator, torch.Generator)]
-
-
-def _list_leaves(batch: Any) -> list[Any]:
-    if isinstance(batch, Mapping):
-        batch = list(batch.values())
-    elif dataclasses.is_dataclass(batch):
-        batch = [getattr(batch, field.name, None) for field in dataclasses.fields(batch)]
-    elif isinstance(batch, torch.Tensor) and batch.is_nested:
-        batch = batch.unbind()
-    elif isinstance(batch, np.ndarray) and batch.dtype == object:
-        batch = list(batch.flat)
-    return [leaf for part in batch for leaf in _list_leaves(part)] if isinstance(batch, list | tuple) else [batch]
-
-
-def _find_equal_arrays(first: Any, second: Any) -> set[int]:
-    """Returns the indices of the leaves that two batches share and that vary over the samples, as labels do."""
-    return {
-        index
-        for index, (leaf, other) in enumerate(zip(_list_leaves(first), _list_leaves(second), strict=False))
-        if _is_dense_array(leaf) and leaf.ndim > 0 and _are_equal(leaf, other) and not _are_equal(leaf[1:], leaf[:-1])
-    }
-
-
-def _is_dense_array(value: Any) -> bool:
-    if isinstance(value, torch.Tensor):
-        return value.layout == torch.strided
-    return isinstance(value, np.ndarray)
-
-
-def _are_equal(first: Any, second: Any) -> bool:
-    first_leaves, second_leaves = _list_leaves(first), _list_leaves(second)
-    return len(first_leaves) == len(second_leaves) and all(map(_are_leaves_equal, first_leaves, second_leaves))
-
-
-def _are_leaves_equal(first: Any, second: Any) -> bool:
-    """Objects that cannot be compared count as equal, since skipping a shuffled stream is harmless."""
-    if isinstance(first, torch.Tensor) and isinstance(second, torch.Tensor):
-        return not _is_dense_array(first) or torch.equal(first, second)
-    if isinstance(first, np.ndarray | np.generic | str | bytes | int | float):
-        return np.array_equal(first, second)
-    return True
 
 
 def _skip_stream(loader: Iterable[Batch], count: int) -> Iterator[Batch]:
