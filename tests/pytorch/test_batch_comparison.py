@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import BatchSampler, DataLoader, DistributedSampler
 
 from pullpush.worker.torch.batches import repeat_batches
 
@@ -103,3 +103,29 @@ def test_shuffling_sampler_of_numpy_integers_loads_one_batch():
     loaded_batches = []
     next(repeat_batches(DataLoader(range(200), 10, sampler=Sampler(), collate_fn=loaded_batches.append), 0, 15))
     assert len(loaded_batches) == 1
+
+
+@pytest.mark.parametrize(("draw_values", "expected_count"), [(torch.rand, 5), (np.random.rand, 205)])
+def test_stream_of_independent_draws_is_skipped_only_if_its_generator_keeps_its_seed(draw_values, expected_count):
+    class RandomStream:
+        count = 0
+
+        def __iter__(self):
+            while True:
+                self.count += 1
+                yield SimpleNamespace(values=draw_values(4))
+
+    stream = RandomStream()
+    next(repeat_batches(stream, 0, 200))
+    assert stream.count == expected_count
+
+
+@pytest.mark.parametrize("batch_size", [None, 1])
+def test_sampler_inside_a_batch_sampler_gets_each_epoch(batch_size):
+    """WRONG-106"""
+    orders = set()
+    for past_step_count in (0, 5):
+        sampler = BatchSampler(DistributedSampler(range(50), 1, 0), 50, drop_last=False)
+        batches = repeat_batches(DataLoader(torch.arange(50), batch_size, sampler=sampler), 0, past_step_count)
+        orders |= {tuple(batch.flatten().tolist()) for batch in itertools.islice(batches, 2)}
+    assert len(orders) == 4

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
@@ -36,6 +36,9 @@ def repeat_batches(
     for part in _list_loaders(loader):
         batch_sampler = getattr(part, "batch_sampler", None)
         sampler = getattr(batch_sampler, "sampler", getattr(part, "sampler", None))
+        if isinstance(sampler, BatchSampler):  # The dataset takes lists of indices.
+            components.append(batch_sampler)
+            batch_sampler, sampler = sampler, getattr(sampler, "sampler", None)
         components += [part, sampler, batch_sampler, getattr(part, "dataset", None)]
         is_shuffled |= hasattr(sampler, "generator") or bool(getattr(sampler, "shuffle", False))
         if _is_custom_sampler(sampler) or _is_custom_sampler(batch_sampler):
@@ -150,6 +153,11 @@ def _resume_stream(
             label_paths &= find_equal_arrays(second, third) - find_equal_arrays(third, fourth)
         if not label_paths:
             return itertools.chain(batches, stream)
+    else:
+        with torch.random.fork_rng(devices=[]):
+            third = read_fingerprint(stream)
+        if second != third == read_fingerprint(stream):
+            return stream  # A batch depends on torch's generator, which has a new seed, and not on its position.
     del stream  # Stops its loader workers.
     return _skip_stream(loader, past_step_count)
 
