@@ -37,19 +37,37 @@ def select_averaged_parameters(model: nn.Module, second_moment: SecondMoment) ->
     return set(parameters[max(weight_indices, default=0) :])
 
 
-def average_second_moments(optimizer: torch.optim.Optimizer, parameters: set[torch.Tensor], step_index: int) -> None:
-    """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round."""
+def find_linear_weight(model: nn.Module) -> torch.Tensor | None:
+    """Returns the weight of a linear model: one whose only matrix is that of an `nn.Linear`."""
+    matrices = {name: parameter for name, parameter in model.named_parameters() if parameter.dim() > 1}
+    if len(matrices) != 1:
+        return None
+    name, weight = matrices.popitem()
+    return weight if isinstance(dict(model.named_modules()).get(name.rpartition(".")[0]), nn.Linear) else None
+
+
+def average_second_moments(
+    optimizer: torch.optim.Optimizer,
+    parameters: set[torch.Tensor],
+    step_index: int,
+    linear_weight: torch.Tensor | None = None,
+) -> None:
+    """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
+
+    `linear_weight` gets one mean per input feature, since raw features differ widely in scale and frequency.
+    """
     for group in optimizer.param_groups:
         if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
             continue
         for parameter in parameters.intersection(group["params"]):
-            _average_state(optimizer.state.get(parameter, {}), *map(float, group["betas"][:2]))
+            dimension = 0 if parameter is linear_weight else None
+            _average_state(optimizer.state.get(parameter, {}), dimension, *map(float, group["betas"][:2]))
 
 
-def _average_state(state: dict[str, Any], first_decay: float, second_decay: float) -> None:
+def _average_state(state: dict[str, Any], dimension: int | None, first_decay: float, second_decay: float) -> None:
     if (second_moment := state.get("exp_avg_sq")) is None:
         return
-    second_moment.fill_(second_moment.mean())
+    second_moment.copy_(second_moment.mean(dimension, keepdim=True))
     if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == second_moment.shape:
         step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
         floor = first_moment / (MAX_STEP_SIZE * (1 - first_decay**step_count))

@@ -27,7 +27,7 @@ from pullpush.worker.torch.schedule_checks import (
     check_scheduler,
     select_unit,
 )
-from pullpush.worker.torch.second_moment import average_second_moments, select_averaged_parameters
+from pullpush.worker.torch.second_moment import average_second_moments, find_linear_weight, select_averaged_parameters
 from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import (
     convert_to_arrays,
@@ -103,6 +103,7 @@ class Worker:
         self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
         self._correction: DriftCorrection
         self._averaged_parameters: set[torch.Tensor] = set()
+        self._linear_weight: torch.Tensor | None = None
         self._has_begun = False
         self._is_stepping = False
         self._batch_step_count = 0
@@ -168,7 +169,7 @@ class Worker:
             if self._bypass_detector:
                 self._check_bypass(self._bypass_detector)
             self._correction.apply_step()
-            average_second_moments(optimizer, self._averaged_parameters, self.step_count)
+            average_second_moments(optimizer, self._averaged_parameters, self.step_count, self._linear_weight)
             self.step_count += 1
             self._batch_step_count += 1
             self._write_back_detector.record_weights()
@@ -261,6 +262,7 @@ class Worker:
 
     def _prepare_round(self, current: Round) -> None:
         self._averaged_parameters = select_averaged_parameters(self._model, self.array_worker.algorithm.second_moment)
+        self._linear_weight = find_linear_weight(self._model)
         self._schedule.begin_round(current.schedule_round)
         if self._batch_norm:
             self._batch_norm.begin_round(current.number, self._get_learning_rates())

@@ -1,0 +1,31 @@
+# ACCURACY-26: Adam lost its steps for rare features
+
+**Found by** the tester of the worker API. Logistic regression on IID bags of words ended at 83.1%, against 89.4% with `second_moment = "element"`.
+
+**Cause.** With one second moment for the tensor, frequent words set the step of rare ones, as in [ACCURACY-21](accuracy-21-rare-features.md).
+
+**Failed attempt.** Averaging every output layer over the classes only exceeded the allowed cost of 0.3 points under label skew. The table has the change in points,
+in simulations of AdamW with Dirichlet 0.1, as the mean of seeds 0 to 9.
+
+| Task, workers, rounds x steps | `second_moment` | Rate 0.003 | Rate 0.006 |
+|---|---|--:|--:|
+| `mlp`, 4, 20 x 100 | `output` | +0.47 | +0.29 |
+| `mixture`, 4, 20 x 500 | `output` | -0.11 | -0.11 |
+| `mixture`, 16, 20 x 200 | `output` | -0.12 | -0.35 |
+| `mixture`, 8, 20 x 500 | `tensor` | -0.33 | |
+| `mixture`, 16, 40 x 500 | `tensor` | | -0.84 |
+
+**Fix.** Only a linear model, whose output layer reads the raw features, is averaged that way. No built-in task has one, and nothing stored changes.
+The tester's run ends at 88.4%, one point below `"element"`. Simulated linear models, with 40 rounds of 50 steps at rate 0.006 and the same seeds:
+
+| Data, workers | Before | After |
+|---|--:|--:|
+| Words, 4, IID | 78.7 | 85.3 |
+| Words, 4, skewed | 74.9 | 83.5 |
+| Words, 16, skewed | 77.0 | 84.5 |
+| `mixture`, 4 or 16, skewed | 23.7, 23.4 | 23.7, 23.4 |
+
+**Still open.** Under `"tensor"`, the first layer of a deeper model has the same fault: an MLP on the IID words reaches 81.4, against 86.2 with `"element"`.
+Averaging by columns in every layer costs up to 0.9 under skew ([outer-gain.md](outer-gain.md)). A model with several linear heads does not count as linear.
+
+**Test.** tests/pytorch/test_rare_features.py, with an expected failure for the MLP.

@@ -1,0 +1,35 @@
+"""ACCURACY-26: frequent input features must not set Adam's step for rare ones."""
+
+import msgspec
+import pytest
+import torch
+from torch import nn
+
+from harness.torch_training import PLAIN_AVERAGE, start_cluster
+from pullpush import Worker
+
+
+@pytest.mark.parametrize(
+    ("second_moment", "layer_count"),
+    [
+        ("output", 1),
+        ("tensor", 1),
+        pytest.param("tensor", 2, marks=pytest.mark.xfail(strict=True, reason="ACCURACY-26: a deep model's inputs")),
+    ],
+)
+def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, second_moment, layer_count):
+    model = nn.Sequential(*(nn.Linear(2, 2) for _ in range(layer_count)))
+    weight = nn.init.zeros_(model[0].weight)
+    optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
+    algorithm = msgspec.structs.replace(PLAIN_AVERAGE, second_moment=second_moment)
+    scales = torch.tensor([1.0, 0.01])
+    with (
+        start_cluster(tmp_path, model, rounds=1, local_steps=100, algorithm=algorithm) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        for _ in worker.iterate([None]):
+            optimizer.zero_grad()
+            (scales @ weight @ scales).backward()
+            optimizer.step()
+    assert (weight[0, 1] / weight[0, 0]).item() == pytest.approx(1, abs=0.05)
+    assert weight[1, 0] / weight[0, 0] < 0.1
