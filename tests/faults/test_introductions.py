@@ -57,6 +57,8 @@ def test_hosts_with_disks_and_files_from_before_an_addition_wait_while_the_added
         cluster.start("replica-3", "replica-4")
         wait_for_membership(cluster)
         cluster.kill(*cluster.processes)
+        for spec in added:  # As on other hosts; a replica would find them in its own host's data directory.
+            cluster.config.get_data_directory(spec.name).rename(tmp_path / f"{spec.name}-disk")
         lose_disks(cluster, "old", *restored)
         for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
             path.unlink()

@@ -64,6 +64,7 @@ _READERS = ("coordinator", "aggregator", "replica", "operator")
 PING = MessageRoute[None, float]("ping", _OPERATOR)
 MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
+STORED_REPLICAS = MessageRoute[None, dict[str, Record]]("stored-replicas", ("replica",))
 
 # Coordinators
 SUBSCRIBE = Route("subscribe", _WORKER)

@@ -76,6 +76,7 @@ class ClusterPlan:
                 print(f"{path} keeps its finish_by = {config.run.finish_by.isoformat()}", file=sys.stderr)
         _claim_credentials(config)
         _check_revoked_indices(config, is_template=False)
+        _check_replica_is_kept(config)
         return config
 
     def _resolve_finish_by(self, text: str) -> datetime:
@@ -223,6 +224,18 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
             f"{config.path}: the edit of [[workers]] has shifted the worker indices, and run.revoked_workers omits a "
             f"revoked machine; set it to {shifted} and run `init`, then readmit workers in a second edit"
         )
+
+
+def _check_replica_is_kept(config: Config) -> None:
+    """Raises ConfigError if an edit since the last `init` leaves no replica that knows the run's rounds."""
+    if previous := _load_newest_bundle(config):
+        names = [replica.name for replica in previous.get_servers("replica")]
+        if config.servers.keys().isdisjoint(names):
+            raise ConfigError(
+                f"{config.path} lists none of the replicas {', '.join(names)}, which hold the run's rounds; add the "
+                "new replicas first, and remove these in later edits. If no round is stored on them, delete "
+                f"{config.resolve_path(BUNDLES_DIRECTORY_NAME)} and run `init` again"
+            )
 
 
 def _check_outputs_are_absent(config: Config) -> None:

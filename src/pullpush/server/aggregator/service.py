@@ -24,6 +24,7 @@ from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.server.aggregator.uploads import Uploads
 from pullpush.server.aggregator.worker_limits import compute_aggregator_limits
+from pullpush.server.stored_replicas import serve_stored_replicas
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
 from pullpush.transport.service import Call, Service
@@ -45,6 +46,7 @@ class Aggregator(Service):
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
+        serve_stored_replicas(self)
 
     async def run(self) -> None:
         while True:

@@ -26,6 +26,7 @@ from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
+from pullpush.server.stored_replicas import serve_stored_replicas
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
@@ -72,6 +73,7 @@ class Coordinator(Service):
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
+        serve_stored_replicas(self)
 
     async def run(self) -> None:
         await race(

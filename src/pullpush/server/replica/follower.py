@@ -24,6 +24,7 @@ from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
+from pullpush.server.stored_replicas import StoredReplicas
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
@@ -57,6 +58,7 @@ class Follower:
         self._peers.is_given_up = lambda record: self.decisions.resumption.gives_up(record)
         self._introductions = Introductions(service, self.chain, self.decisions)
         self._head_marker = HeadMarker(service.config, service.name)
+        self._stored_replicas = StoredReplicas(service)
         self._loaded_at = 0.0
         self._log_id = read_log_id(self._store.directory) if log.is_witness else NO_LOG_ID
         log.cluster_id = self._log_id.cluster_id
@@ -200,6 +202,8 @@ class Follower:
             missing_rounds = self._head_marker.describe_missing_rounds(chain.head)
             if missing_proof := find_missing_proof(view, witness_head, missing_rounds):
                 raise UnavailableError(missing_proof)
+            if not view.has_majority() and not view.list_absent():
+                await self._stored_replicas.check_hosts(view)
             if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")

@@ -28,6 +28,7 @@ from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.follower import SYNC_SECONDS, Follower
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.server.replica.timings import copy_missing_timings
+from pullpush.server.stored_replicas import serve_stored_replicas
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.replica_source import ReplicaSource
@@ -68,6 +69,7 @@ class Replica(Service):
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
         self.add_message_route(routes.RELEASE_HEAD, self._handle_release_head)
         self.add_message_route(routes.RESUME, self._handle_resume)
+        serve_stored_replicas(self)
 
     async def run(self) -> None:
         while not self._store.rounds_directory.is_dir():

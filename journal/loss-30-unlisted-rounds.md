@@ -1,0 +1,19 @@
+# LOSS-30: an edit that replaced every replica started the run again
+
+**Found by** the tester of recovery. One edit added three hosts to a one-host run, and removed the first host's replicas. With no fault, `get_head` went from round 10 to round 0, and the
+rounds committed again with other hashes. A growth that moved two of the three replicas lost the rounds that the third lacked.
+
+**Cause.** Only a leader checked a change of replicas, against the head. The edit ended the old replicas and replaced SQLite by an empty etcd cluster, so no process had a head.
+
+**Fix.** Before a replica takes "every replica has answered" as its proof, it asks a server on every host for the heads in that host's data directory. It waits while a directory whose replica is not
+listed there has later rounds, and remembers that answer while the host restarts. Until the run has used etcd, every host with a coordinator must answer, since that is where a one-host run
+was. `status` names the host and the replicas to list again, and `resume` gives the rounds up. `init` also refuses an edit that keeps none of the replicas of the last bundles.
+
+**An attempt that failed.** The leader made this check before it created round 0. It created that round while the first host was restarting, and readers, which need no leader, could still get an old head.
+
+**Rejected.** Refusing every edit that lacks a majority of the earlier names or hosts would also refuse to undo a growth that never committed, and to change the hosts of a run that has not started.
+
+**Cost.** One new request, `/stored-replicas`, which delays a start of all hosts by up to 2 s if a host is silent. A new run waits for a host that has a coordinator but no replica; `init` places
+none. A file that lists no server on any host with rounds is the same as a new run's, and starts one.
+
+**Test.** tests/cli/test_unlisted_rounds.py.

@@ -1,0 +1,88 @@
+"""Finds rounds that an edit left with no replica to serve them. See journal/loss-30-unlisted-rounds.md."""
+
+import asyncio
+import contextlib
+
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
+from pullpush.config import Config
+from pullpush.errors import UnavailableError
+from pullpush.protocol import routes
+from pullpush.protocol.log_id import NO_LOG_ID
+from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
+from pullpush.storage.store import Store
+from pullpush.transport.service import Call, Service
+
+
+def _read_stored_heads(config: Config) -> dict[str, Record]:
+    """Returns the head of each replica with a trained round in this host's data directory, listed or not."""
+    heads = {}
+    for directory in config.resolve_path(config.run.data_directory).glob("*"):
+        store = Store(directory)
+        with contextlib.suppress(OSError):  # Such as for lost+found.
+            head = next(filter(None, map(store.find_record, range(store.find_last_round(), 0, -1))), None)
+            # A directory with another name was moved aside.
+            if head and (head.membership is None or directory.name in head.membership.replicas):
+                heads[directory.name] = head
+    return heads
+
+
+def serve_stored_replicas(service: Service) -> None:
+    """Adds the route that `StoredReplicas` calls."""
+
+    async def handle_request(call: Call, _: None) -> dict[str, Record]:
+        return await asyncio.to_thread(_read_stored_heads, service.config)
+
+    service.add_message_route(routes.STORED_REPLICAS, handle_request)
+
+
+class StoredReplicas:
+    """The heads in each server host's data directory, as of its last answer."""
+
+    def __init__(self, service: Service) -> None:
+        self._service = service
+        self._host_heads: dict[str, dict[str, Record]] = {}
+
+    async def check_hosts(self, view: ReplicaView) -> None:
+        """Raises UnavailableError if a host may have later rounds than `view`, of a replica not listed there."""
+        config = self._service.config
+        hosts = sorted({spec.host for spec in config.servers.values()})
+        await gather_all(map(self._read_host, hosts))
+        position = view.newest_head.position if view.newest_head else (0, 0)
+        for host, heads in sorted(self._host_heads.items()):
+            listed_names = {spec.name for spec in config.get_servers("replica") if spec.host == host}
+            last_rounds = {
+                name: head.round
+                for name, head in heads.items()
+                if name not in listed_names and head.position > position and not view.resumption.gives_up(head)
+            }
+            if last_rounds:
+                raise UnavailableError(
+                    f"host {host} has rounds up to {max(last_rounds.values())} in the directories of "
+                    f"{', '.join(sorted(last_rounds))}, which {config.path} does not list there; list and start them "
+                    f"there until the run commits again, or, {view.describe_remedy()}"
+                )
+        # Before a run has used etcd, only the host of its coordinator has its commit log.
+        silent_hosts = {spec.host for spec in config.get_servers("coordinator")} - self._host_heads.keys()
+        if silent_hosts and view.log_id == NO_LOG_ID:
+            raise UnavailableError(
+                f"waiting for a server on {', '.join(sorted(silent_hosts))}, where the run may have started; "
+                f"{view.describe_remedy()}"
+            )
+
+    async def _read_host(self, host: str) -> None:
+        """Keeps the first answer of any server on `host`."""
+        service = self._service
+        if host == service.spec.host:
+            self._host_heads[host] = await asyncio.to_thread(_read_stored_heads, service.config)
+            return
+        calls = [
+            start_task(service.transport.call(name, routes.STORED_REPLICAS, None, idle_seconds=STATUS_TIMEOUT_SECONDS))
+            for name, spec in service.config.servers.items()
+            if spec.host == host and spec.role != "etcd"
+        ]
+        for finished in asyncio.as_completed(calls, timeout=STATUS_TIMEOUT_SECONDS):
+            with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
+                self._host_heads[host] = await finished
+                return

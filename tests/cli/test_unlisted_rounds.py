@@ -1,0 +1,70 @@
+"""An edit that moves or removes most replicas at once loses no round. LOSS-30."""
+
+import pytest
+from msgspec.structs import replace
+
+from pullpush import Client, ConfigError, save_model
+from pullpush.config import RunSettings
+from pullpush.launcher.deploy.cluster_plan import ClusterPlan
+from pullpush.launcher.local.local_cluster import LocalCluster, list_replica_stores
+from pullpush.launcher.topology import create_server_process
+from tests.cli.commands import wait_until
+from tests.cli.test_etcd_member import TENSORS, cluster, commit_round, start_all_except  # noqa: F401
+from tests.cli.test_stale_servers import SPARE_HOST, save_variant
+from tests.inspection.histories import truncate_history
+
+# ruff: noqa: F811
+
+
+def check_waiting_until_resume(cluster, problem):
+    def read_decided_statuses():
+        statuses = list(client.get_replica_statuses().values())
+        return (
+            all(status and (status.is_ready or problem in (status.problem or "")) for status in statuses) and statuses
+        )
+
+    with Client(cluster.config.path) as client:
+        assert not any(status.is_ready for status in wait_until(read_decided_statuses))
+        client.resume(0)
+    assert commit_round(cluster) == 1
+
+
+@pytest.mark.parametrize("kept_name", ["aggregator-0", "replica-0"])
+def test_moved_replicas_wait_for_the_rounds_that_they_left_on_the_first_host(cluster, kept_name):
+    """Only `kept_name` still uses the first host's data directory, in which replica-0 lacks round 1."""
+    wait_until(lambda: all(store.find_last_round() == 1 for store in list_replica_stores(cluster.config)))
+    cluster.stop()
+    truncate_history(cluster.config.get_data_directory("replica-0"), 0)
+    servers = tuple(
+        spec if spec.name == kept_name or spec.role == "etcd" else replace(spec, host=SPARE_HOST)
+        for spec in cluster.config.document.servers
+    )
+    first_config = save_variant(cluster, "first.toml", servers=servers)
+    cluster.processes[kept_name] = create_server_process(first_config, kept_name, cluster.log_directory / "first.log")
+    run = replace(cluster.config.run, data_directory="new-data")
+    cluster.config = save_variant(cluster, "cluster.toml", servers=servers, run=run)
+    cluster.start(wait=False)
+    check_waiting_until_resume(cluster, "host 127.0.0.1 has rounds up to 1")
+
+
+def test_new_run_waits_for_the_host_of_a_coordinator(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
+        servers = tuple(
+            replace(spec, host=SPARE_HOST) if spec.name == "coordinator-0" else spec
+            for spec in cluster.config.document.servers
+        )
+        save_model(save_variant(cluster, "cluster.toml", servers=servers).initial_model_path, TENSORS)
+        start_all_except(cluster, "coordinator-0")
+        check_waiting_until_resume(cluster, f"waiting for a server on {SPARE_HOST}")
+
+
+def test_init_refuses_an_edit_that_keeps_no_replica(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1) as cluster:
+        document = cluster.config.document
+    (tmp_path / "bundles/first").mkdir(parents=True)
+    document.save(tmp_path / "bundles/first/cluster.toml")
+    save_variant(
+        cluster, "cluster.toml", servers=tuple(replace(spec, name=f"{spec.name}-new") for spec in document.servers)
+    )
+    with pytest.raises(ConfigError, match="lists none of the replicas replica-0, replica-1, replica-2"):
+        ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)
