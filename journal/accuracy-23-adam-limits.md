@@ -9,5 +9,6 @@ at 32% against 99% with one class per worker.
 two runs end at 90.6% and 99.2%.
 
 **Cost.** On IID inputs with a mean of 30 or 100 deviations, AdamW ends 1.5 and 2.9 points below plain BatchNorm (one run each). On shifted shards it ends 11 to 50 points above.
+That cost later proved far higher, and Adam now has [a limit of its own](wrong-32-site-brightness.md#adaptive-optimizers).
 
 **Test.** `test_adam_learns_one_class_per_worker_from_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py.

@@ -46,6 +46,31 @@ runs on real servers ended at most 1.6 below. The built-in `cnn` (32 workers, 1,
 
 Three shards that are 30 deviations apart end at 49 to 52%, against 40% with plain BatchNorm. Training on pooled data is still better there.
 
+## Adaptive optimizers
+
+[ACCURACY-23](accuracy-23-adam-limits.md) exempted them from the limits. The fixer of training found that AdamW then exports a model at chance, not merely 17 points less:
+9.5% against 84.6% on four IID shards with a mean of 100 deviations.
+
+The committed statistics pass the gradient of the worker's mean, which is the fleet's mean plus the worker's offset. Only the offset carries information. The
+fleet's part is noise, which moves the mean further than the buffers can predict. Each worker measures that common error as its own offset, so as skew, and
+gives the committed statistics more weight. In traces of IID runs, the offsets equalled the buffers' error, and reached 9 deviations.
+
+So the criterion is the size of the offsets beside the committed mean. Under an adaptive optimizer, a layer is off-center if that mean exceeds one deviation, and exceeds
+the offsets' root mean square by a factor of 25 or by 8. A restarted worker also calibrated the buffers' error as an offset, under SGD too (60% against 84%), and
+now drops offsets that are negligible in this sense.
+
+The constants were chosen on 48 simulated runs. The table has 60 further random AdamW runs on new seeds: means of 2 to 100, 2 to 6 workers, rates of 0.001 to 0.01, IID,
+skewed and shifted shards, and some restarts. The simulation uses the rule `mean` and the midpoint median.
+
+| | Mean final accuracy | Mean over the middle half | More than 2 points below plain BatchNorm |
+|---|---|---|---|
+| Plain BatchNorm | 71.7 | 62 | |
+| Before | 62.3 | 52 | 19, by up to 78 |
+| Now | 76.4 | 64 | 1, by 6.6, with two classes per worker |
+
+**Cost.** Some runs with large means gain less over plain BatchNorm than before. Of those 60, two with one class per worker fell from 81 to 64% and from 85 to 76%
+(plain: 51 and 48%). Of the 48, one with shifted shards fell from 63 to 41% (plain: 26%).
+
 ## Failed attempts
 
 - Enlarging the contributed deviation, and giving the batch statistics the whole weight once the offsets are large. Both come too late.
@@ -53,12 +78,13 @@ Three shards that are 30 deviations apart end at 49 to 52%, against 40% with pla
 - A limit in the mean and not its square, or a switch from no weight to the full one: runs ended as low as 13%.
 - Applying a part of the limits under Adam, which ends 2 to 17 points below plain BatchNorm at a mean of 100 deviations. A twentieth closed that gap, but took shards
   that are 30 deviations apart from 85% to 47%. A hundredth left 19% at a mean of 30.
+- Under Adam, a fixed limit of 2.5 or 4 on the committed mean: one class per worker learns means of 9, and fell from 79% to 26%. Judging only the first rounds'
+  means fails after a restart. A weight in inverse proportion to the mean, or slower offsets alone, left mid-run commits 20 points below plain BatchNorm.
 - Limiting every layer. The built-in `cnn` learns means of 1.5 and more, and lost 1.3 to 1.7 points.
 
 ## Test
 
-`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py compares real runs with plain BatchNorm. That file has three expected failures:
+`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py and `test_adam_on_inputs_that_are_far_from_zero` compare real runs with plain BatchNorm. That file has two expected failures:
 
 - Shards that are 30 deviations apart end at 40.6 to 48.1% over the sketch seeds 0 to 39, against 43.0% with plain BatchNorm. Seed 13 is more than 2 points below.
-- AdamW on inputs with a mean of 100 deviations ended at 80.4 to 95.4% in 12 runs with random sketch seeds, against 97.2%.
 - The committed variance still lacks the variance between workers.

@@ -196,11 +196,21 @@ def test_adam_learns_one_class_per_worker_from_inputs_that_are_not_centered(tmp_
         assert (models[0].eval()(inputs).argmax(1) == labels).float().mean() > 0.9
 
 
-@pytest.mark.xfail(reason="WRONG-32: AdamW ends 2 to 17 points below plain BatchNorm on inputs far from zero")
 def test_adam_on_inputs_that_are_far_from_zero(tmp_path):
     options = {"means": (100, 100), "create_optimizer": lambda parameters: torch.optim.AdamW(parameters, 0.003)}
     expected = measure_final_accuracy(tmp_path, "local", **options)
     assert measure_final_accuracy(tmp_path, "fleet", **options) > expected - 0.02
+
+
+@pytest.mark.parametrize(("mean", "offset", "is_negligible"), [(50, 3, True), (5, 0.1, True), (5, 1, False)])
+def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(mean, offset, is_negligible):
+    """WRONG-32"""
+    statistics = FleetStatistics([1], [1e-5], local_steps=1)
+    statistics.has_adaptive_steps = True
+    statistics.begin_round(5, np.array([[mean], [1.0]]), 0.1)
+    statistics.record(1, np.array([[mean + offset], [1.0]]), batch_counts=1)
+    is_plain = np.allclose(statistics.compute_coefficients()[:, 0], [1, 0, 0])
+    assert is_plain == is_negligible
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-32: the variance between workers is not committed")

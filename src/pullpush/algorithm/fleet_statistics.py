@@ -26,6 +26,10 @@ MAX_COMMITTED_MEAN = 2.5
 buffers cancel a change of that mean, so its gradient would persist and distort the offsets."""
 REFERENCE_STEP_SIZE = 50.0
 """Both squared means count in proportion less if the peak learning rate times a layer's step factor is below this."""
+MAX_MEAN_PER_OFFSET = 25.0
+MAX_MEAN_ABOVE_OFFSET = 8.0
+"""The buffers' error grows with a layer's typical committed mean, and a worker measures that error as an offset. Its
+offsets are negligible if the mean exceeds their root mean square by this factor, or by this many deviations."""
 MAX_APPLIED_OFFSET = 6.0
 """The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger ones."""
 SPARSE_DEVIATION_FRACTION = 0.3
@@ -83,7 +87,7 @@ class FleetStatistics:
         self.step_factors = np.full(len(channel_counts), np.inf)
         """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
         self.has_adaptive_steps = False
-        """Whether the optimizer normalizes its steps. They then do not grow with the curvature, and need no limit."""
+        """Whether the optimizer normalizes its steps. The offsets, and not the curvature, then set the limit."""
         self.input_layer_count = 0
         """The leading layers that normalize the data itself, whose channels cannot die."""
         self._local_steps = local_steps
@@ -225,6 +229,9 @@ class FleetStatistics:
             input_mean = max(self._peak_own_means[0], self._peak_committed_means[0])
             initial_mean = np.max(self._peak_own_means, where=self._is_initial, initial=0)
             self._has_centered_inputs &= bool(max(input_mean, initial_mean / 2) <= MAX_CENTERED_MEAN)
+        if self._round_number > 1 and self._is_calibrating.any():
+            is_buffer_error = self._is_calibrating & self._get_is_off_center() & self._get_has_negligible_offsets()
+            self._anchors[0, is_buffer_error] = self._offsets[0, is_buffer_error] = 0
 
     def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
         """Raises each channel's peak to the median absolute value of its layer."""
@@ -326,7 +333,14 @@ class FleetStatistics:
         return np.minimum(step_sizes, REFERENCE_STEP_SIZE) / REFERENCE_STEP_SIZE
 
     def _get_is_off_center(self) -> NDArray[np.bool_]:
+        if self.has_adaptive_steps and not self._has_centered_inputs:
+            return self._get_has_negligible_offsets()  # The gradient of the batch's mean is then only noise.
         return self._get_step_fractions() * self._peak_committed_means**2 > MAX_COMMITTED_MEAN**2
+
+    def _get_has_negligible_offsets(self) -> NDArray[np.bool_]:
+        sizes = self._compute_offset_sizes()
+        limits: Doubles = np.clip(MAX_MEAN_PER_OFFSET * sizes, MAX_CENTERED_MEAN, MAX_MEAN_ABOVE_OFFSET + sizes)
+        return self._peak_committed_means > limits
 
     def _convert_to_buffers(self, own: Doubles, offsets: Doubles, weights: Doubles) -> Doubles:
         log_deviations = own[1] - offsets[1]
