@@ -31,7 +31,11 @@ class FleetBatchNorm:
         self.statistics = FleetStatistics(
             self._channel_counts, epsilons, local_steps, is_convolutional=is_convolutional
         )
-        modules = (module for module in model.modules() if is_batch_norm(module) or list(module.parameters(False)))
+        modules = (
+            module
+            for module in model.modules()
+            if is_batch_norm(module) or dict(nn.Module.named_parameters(module, recurse=False))
+        )
         modules = (module for module in modules if not isinstance(module, nn.Embedding | nn.EmbeddingBag))
         self.statistics.input_layer_count = int(is_batch_norm(next(modules, model)))
         self._normalizers: list[Normalizer] = []

@@ -59,6 +59,12 @@ def is_batch_norm(module: nn.Module) -> bool:
     return "running_mean" in dict(module.named_buffers(recurse=False)) and None in _list_scripted_modes(module)
 
 
+def has_own_statistics(module: nn.Module) -> bool:
+    """Returns whether a redirected subclass has computed with its running mean itself, as masked BatchNorm does."""
+    alias = vars(module).get(_ALIAS_ATTRIBUTE)
+    return alias is not None and alias.has_other_use and type(module).forward is not _BatchNorm.forward
+
+
 @contextmanager
 def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> Iterator[None]:
     """Has each layer call its handler in training mode. Copies and pickles of the model are not affected."""
@@ -71,7 +77,7 @@ def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> I
             stack.callback(_script_handlers.pop, mean, None)
             if not isinstance(layer, torch.jit.ScriptModule):
                 alias = vars(layer)[_ALIAS_ATTRIBUTE] = mean.as_subclass(_RunningMean)
-                alias.handler = handler
+                alias.handler, alias.buffer = handler, mean
                 stack.callback(vars(layer).pop, _ALIAS_ATTRIBUTE)
                 original: type = type(layer)
                 stack.callback(setattr, layer, "__class__", original)
@@ -95,6 +101,8 @@ class _RunningMean(Tensor):
     """Aliases a layer's running mean, and thereby receives the `batch_norm` call that it is passed to."""
 
     handler: Handler
+    buffer: Tensor
+    has_other_use = False
 
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
@@ -103,6 +111,10 @@ class _RunningMean(Tensor):
             call = dict(zip(_FUNCTION_ARGUMENTS, arguments, strict=False)) | keywords
             if call.get("training"):
                 return call["running_mean"].handler(call["input"], call.get("weight"), call.get("bias"))
+        elif not torch.compiler.is_compiling():
+            for argument in arguments:
+                if isinstance(argument, cls):
+                    argument.has_other_use = True
         with torch._C.DisableTorchFunctionSubclass():
             return function(*arguments, **keywords)
 
@@ -115,7 +127,9 @@ def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
     """
 
     def get_running_mean(self: nn.Module) -> Tensor | None:
-        return getattr(self, _ALIAS_ATTRIBUTE) if self.training else self._buffers["running_mean"]
+        alias, mean = getattr(self, _ALIAS_ATTRIBUTE), self._buffers["running_mean"]
+        has_assigned_buffer = has_own_statistics(self) and alias.buffer is not mean
+        return alias if self.training and not has_assigned_buffer else mean
 
     def reduce(self: nn.Module, protocol: int) -> tuple[Any, ...]:
         state = {name: value for name, value in self.__getstate__().items() if name != _ALIAS_ATTRIBUTE}

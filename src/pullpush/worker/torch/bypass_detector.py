@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from pullpush.errors import ConfigError
-from pullpush.worker.torch.batch_norm_calls import REDIRECTION_ADVICE, is_batch_norm
+from pullpush.worker.torch.batch_norm_calls import REDIRECTION_ADVICE, has_own_statistics, is_batch_norm
 
 
 class BypassDetector:
@@ -27,11 +27,11 @@ class BypassDetector:
             if called_layers and is_batch_norm(module) and not has_gradient:
                 continue  # The loop may write the buffers of an unused layer, as for a moving average.
             is_candidate = module not in called_layers and (module.training or not called_layers)
-            if is_candidate and not torch.equal(mean, expected):
+            if is_candidate and not has_own_statistics(module) and not torch.equal(mean, expected):
                 raise ConfigError(
                     f"the forward pass changed running_mean of module {name or type(module).__name__!r} without the "
-                    "worker, as a graph does that was traced or exported with BatchNorm in training mode, "
-                    f"{REDIRECTION_ADVICE}"
+                    "worker, as a graph does that was traced or exported with BatchNorm in training mode, or a "
+                    f"compiled subclass that computes its own statistics, {REDIRECTION_ADVICE}"
                 )
 
 
