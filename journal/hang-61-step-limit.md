@@ -10,9 +10,15 @@ BatchNorm offsets (WRONG-2) are undone, and came on top.
 ## Fix
 
 The last rounds are shorter by those steps, down to one step each. The rate is lowest there, and a shorter early round would lower
-the next deadline. Round 1 is never shortened, so a run of one round, or of one step a round, still takes the extra steps.
+the next deadline. Round 1 is shortened only if it is the run's only round, and has more steps than were undone.
+
+## What stays open
+
+A run of one step a round, or one with fewer steps than the calibration on tiny batches needs (up to 33), still takes the extra steps. Until step
+`rounds * local_steps`, the worker cannot tell a loop that will stop there from one that follows `iterate`. The first needs rounds without any training.
+Those would silently discard up to all of the second one's training, which is worse than an export that is missing.
 
 ## Test
 
 `test_warm_start_takes_no_more_steps_than_the_run_has` in tests/pytorch/test_batch_norm_properties.py.
-Its case of one step a round and `test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has` are expected to fail.
+Its case of one step a round is expected to fail. `test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has` covers a single round.

@@ -15,3 +15,5 @@ the original class: see `test_copy_of_a_scheduler_in_use_has_the_original_class_
 
 **No export can suit both loaders of tied tensors.** `load_state_dict(strict=True)`, which the manual promises, fails unless the file has every
 name. safetensors' `load_model(strict=True)` reports every name of a tie but one as unexpected. With `strict=False` it loads all values.
+Both loaders get the file's names from the same `load_file`, and `load_model` reads no metadata. So one needs a name that the other rejects,
+and the exporter cannot know which of them will read the file.

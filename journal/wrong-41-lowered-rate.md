@@ -13,11 +13,17 @@ A rate counts as a checkpoint only if the schedule from `initial_lr` passes thro
 `initial_lr`, so that later checkpoints fit. A rate on that schedule cannot be told from a checkpoint after a restart, so it is
 refused in round 1, with the advice to set `initial_lr` too.
 
+A rate that the schedule has within round 1 still passed as a checkpoint, since a worker can restart in that round (HANG-70). The optimizer is the same in both
+cases, but the worker's history is not. A worker now writes a file when it begins round 1, and without that file such a rate is refused too.
+
 ## Cost
+
+A worker that moves to another host during round 1 with a checkpoint of only its optimizer is refused until that round commits. So is a new run that
+finds such a checkpoint of an earlier one.
 
 One replay of the schedule at the start, only if the rate differs from the schedule's first.
 
 ## Test
 
 `test_rate_that_the_script_lowers_before_its_scheduler_is_kept` and the two tests after it, in
-tests/pytorch/test_schedule_oracle.py.
+tests/pytorch/test_schedule_oracle.py, and `test_rate_of_round_1_is_a_checkpoint_only_after_an_earlier_start` there.

@@ -180,7 +180,6 @@ def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
     assert next(step_counts) == 4 * local_steps + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-61: round 1 is never shortened")
 def test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has(tmp_path):
     model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
     step_counts = itertools.count(1)
@@ -294,3 +293,45 @@ def test_graph_that_bypasses_the_worker_is_refused_by_its_first_step(tmp_path, c
 
     with pytest.raises(ConfigError, match="traced or exported with BatchNorm in training mode"):
         train_in_worker(tmp_path, model if is_alias else graph, create_batches(50), 0.01, step=take_graph_step)
+
+
+class ManualBatchNorm(nn.BatchNorm2d):
+    def forward(self, inputs):
+        self.update_mean(inputs.detach().mean((0, 2, 3)))
+        return nn.functional.batch_norm(inputs, None, None, self.weight, self.bias, training=True)
+
+    def update_mean(self, mean):
+        self.running_mean.lerp_(mean, 0.1)
+
+
+class AssigningBatchNorm(ManualBatchNorm):
+    def update_mean(self, mean):
+        self.running_mean = 0.9 * self.running_mean + 0.1 * mean
+
+
+class IncrementingBatchNorm(ManualBatchNorm):
+    def update_mean(self, mean):
+        self.running_mean += 0.1 * (mean - self.running_mean)
+
+
+@pytest.mark.parametrize("layer_class", [ManualBatchNorm, AssigningBatchNorm, IncrementingBatchNorm])
+def test_subclass_that_computes_its_own_statistics_keeps_them(tmp_path, layer_class):
+    """HANG-103"""
+    model = create_resnet(0, layer_class)
+    batches = create_batches(20, lambda images: images + 1)
+    expected = train_plainly(model, batches, 1e-9, lambda step: 1)
+    train_in_worker(tmp_path, model, batches, 1e-9, local_steps=10)
+    assert type(model.state_dict()["1.running_mean"]) is torch.Tensor
+    torch.testing.assert_close(model[1].running_mean, expected[1].running_mean)
+
+
+def test_model_may_override_parameters(tmp_path):
+    """HANG-106"""
+
+    class TrainableOnly(nn.Sequential):
+        def parameters(self):
+            return (parameter for parameter in super().parameters() if parameter.requires_grad)
+
+    model = TrainableOnly(*create_resnet(0))
+    train_in_worker(tmp_path, model, create_batches(4), 0.01, local_steps=2)
+    assert model[1].running_mean.any()

@@ -88,12 +88,35 @@ def test_worker_whose_schedule_differs_from_the_majority_is_refused_after_two_ro
     assert others == ["accepted", "accepted"]
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-12: only workers with the same initial rate are compared")
 def test_worker_with_another_initial_rate_and_another_length_is_outvoted():
     digests = {}
     for index, (rate, length) in enumerate([(0.1, 100), (0.1, 100), (0.2, 110)]):
         optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate)
         schedule = Schedule(optimizer, schedulers.CosineAnnealingLR(optimizer, length), "round", 100, 5)
+        schedule.begin_round(5)
+        digests[index] = schedule.compute_digest()
+    assert find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0)) == {2}
+
+
+@pytest.mark.parametrize("defaults", [{}, {"lr": None}])
+def test_optimizer_without_a_learning_rate_has_a_digest(defaults):
+    """HANG-105"""
+    schedule = Schedule(torch.optim.Optimizer([torch.zeros(1)], defaults), None, None, 10, 5)
+    schedule.begin_round(0)
+    assert len(schedule.compute_digest()) == 16
+
+
+def test_digest_without_lengths_is_not_compared_with_those_that_have_them():
+    digests = {0: "aaaaaa:bbbbbbbbb", 1: "aaaa:bbbbbb|cccc", 2: "aaaa:bbbbbb|cccc"}
+    assert not find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0))
+
+
+@pytest.mark.xfail(strict=True, reason="WRONG-12: a function's factors may depend on the initial rate")
+def test_worker_with_another_initial_rate_and_another_function_is_outvoted():
+    digests = {}
+    for index, (rate, length) in enumerate([(0.1, 100), (0.1, 100), (0.2, 110)]):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate)
+        schedule = Schedule(optimizer, lambda position, length=length: 1 - position / length, "round", 100, 5)
         schedule.begin_round(5)
         digests[index] = schedule.compute_digest()
     assert find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0)) == {2}

@@ -101,7 +101,7 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
         optimizer.load_state_dict(optimizer_state)
     if checkpoint in ("scheduler", "both"):
         scheduler.load_state_dict(scheduler_state)
-    schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS)
+    schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS, has_started=True)
     for schedule_round in (first_round, 10, 10, 11, 15):
         schedule.begin_round(schedule_round)
         for step in range(LOCAL_STEPS):
@@ -175,7 +175,7 @@ def test_checkpoint_from_inside_round_1_is_accepted_if_the_loop_steps_the_schedu
     optimizer = create_optimizer()
     scheduler = schedulers.LinearLR(optimizer, start_factor=0.1, total_iters=15)
     optimizer.param_groups[0]["lr"] = 0.01 + 0.09 * 10 / 15
-    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS)
+    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS, has_started=True)
     schedule.begin_round(0)
     assert get_options(optimizer)[0] == pytest.approx(0.01)
     if is_stepped:
@@ -188,7 +188,9 @@ def test_checkpoint_from_inside_round_1_is_accepted_if_the_loop_steps_the_schedu
 
 def test_optimizer_checkpoint_from_inside_round_1_starts_at_the_first_rate():
     optimizer = load_finished_optimizer(0.1 * 0.99**7)
-    Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
+    Schedule(
+        optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS, has_started=True
+    ).begin_round(0)
     assert get_options(optimizer)[0] == 0.1
 
 
@@ -284,19 +286,33 @@ def test_option_that_on_round_end_assigns_is_refused_before_round_1_commits(tmp_
     assert worker.array_worker.verified_commit.round == 0
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-41: a rate that the schedule has within round 1 passes as a checkpoint")
-def test_assigned_rate_that_the_first_round_passes_through_is_kept():
-    optimizer = load_finished_optimizer(0.1 * 0.99**7)
-    Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
-    assert get_options(optimizer)[0] == pytest.approx(0.1 * 0.99**7)
+def read_first_rate(cluster, learning_rate, create_scheduler, unit):
+    """Starts a worker whose optimizer has `learning_rate` and an `initial_lr` of 0.1, and stops it before a step."""
+    model = create_classifier()
+    optimizer = torch.optim.SGD([{"params": model.parameters(), "initial_lr": 0.1}], learning_rate)
+    options = {"scheduler": create_scheduler(optimizer), "scheduler_unit": unit, "index": 0}
+    with Worker(model, optimizer, cluster.config.path, **options) as worker:
+        next(worker.iterate(create_batches(0)))
+    return get_options(optimizer)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="HANG-71: the rate could also be one that the script set")
-def test_checkpoint_from_round_1_of_a_warm_up_in_rounds_is_accepted():
-    optimizer = load_finished_optimizer(0.1 * 0.01)
-    scheduler = schedulers.LinearLR(optimizer, start_factor=0.01, total_iters=4)
-    Schedule(optimizer, scheduler, "round", ROUNDS, LOCAL_STEPS).begin_round(0)
-    assert get_options(optimizer)[0] == pytest.approx(0.001)
+@pytest.mark.parametrize(
+    ("create_scheduler", "unit", "loaded_rate", "expected"),
+    [
+        (SCHEDULERS["exponential"], "step", 0.1 * 0.99**7, 0.1),
+        (lambda optimizer: schedulers.LinearLR(optimizer, start_factor=0.01, total_iters=4), "round", 0.001, 0.001),
+    ],
+    ids=["WRONG-41", "HANG-71"],
+)
+def test_rate_of_round_1_is_a_checkpoint_only_after_an_earlier_start(
+    tmp_path, create_scheduler, unit, loaded_rate, expected
+):
+    with start_cluster(tmp_path, create_classifier(), rounds=ROUNDS, local_steps=LOCAL_STEPS) as cluster:
+        for _ in range(2):
+            with pytest.raises(ConfigError, match="initial_lr"):
+                read_first_rate(cluster, loaded_rate, create_scheduler, unit)
+        assert read_first_rate(cluster, 0.1, create_scheduler, unit) == pytest.approx(expected)
+        assert read_first_rate(cluster, loaded_rate, create_scheduler, unit) == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("checkpoint_round", range(1, 10))

@@ -9,9 +9,14 @@ from pullpush.config import Config
 def find_outvoted_workers(digests: Mapping[int, str], config: Config) -> set[int]:
     """Takes a round's `schedule_digest` by worker. Returns those that at least half of the voters contradict.
 
-    Only digests with the same text before any colon are compared.
+    Only digests with the same text before any colon are compared, but the text after a "|" among all that have one.
     The opponents must be more than f. One suffices only if the quorum needs all, so that it could stop the run anyway.
     """
+    suffixes = {worker: digest.partition("|")[2] for worker, digest in digests.items()}
+    return _compare_digests(digests, config) | _compare_digests(suffixes, config)
+
+
+def _compare_digests(digests: Mapping[int, str], config: Config) -> set[int]:
     counts = Counter(filter(None, digests.values()))
     group_counts = Counter(digest.rpartition(":")[0] for digest in counts.elements())
     min_opponent_count = max(config.byzantine_count + 1, 1 if config.quorum == config.worker_count else 2)

@@ -14,7 +14,7 @@ from torch.optim.lr_scheduler import ChainedScheduler, CosineAnnealingWarmRestar
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
-from pullpush.worker.torch.schedule_digest import compute_digest, describe_schedule
+from pullpush.worker.torch.schedule_digest import compute_digest, describe_schedule, list_lengths
 from pullpush.worker.torch.schedule_fit import MIN_RATE
 from pullpush.worker.torch.tensors import get_learning_rate
 
@@ -29,6 +29,7 @@ class Schedule:
     Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select it:
     one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
     scheduler that does not fit the run or is more than a round ahead of it, and a rate that the loop assigns.
+    `has_started` says that this worker has begun round 1 before, so that the rates can be a checkpoint from it.
     """
 
     def __init__(
@@ -38,6 +39,8 @@ class Schedule:
         unit: SchedulerUnit | None,
         rounds: int,
         local_steps: int,
+        *,
+        has_started: bool = False,
     ) -> None:
         self._unit = select_unit(scheduler, unit, rounds, local_steps)
         if not isinstance(scheduler, LRScheduler):
@@ -54,6 +57,7 @@ class Schedule:
         self._irregular_step_count = 0
         self._missing_call_count = 0
         self._round_state: Any = None
+        self._has_started = has_started
         self._round_unit_error: ConfigError | None = None
         """Raised if the unit turns out to be rounds. In steps, the rates are those of a checkpoint from round 1."""
         self._round_factor = 1.0
@@ -105,8 +109,10 @@ class Schedule:
             run_length = self._rounds * self._get_round_length()
             self._description = describe_schedule(self._scheduler, run_length) if self._scheduler else []
         # The initial rate may follow a worker's batch size, and a shared floor then changes the schedule's shape.
-        initial_rate = float(self._optimizer.param_groups[0].get("initial_lr", self._optimizer.param_groups[0]["lr"]))
-        return f"{compute_digest([initial_rate])[:6]}:{compute_digest([self._round_factor, *self._description])[:9]}"
+        group = self._optimizer.param_groups[0]
+        rate_digest = compute_digest([float(group.get("initial_lr") or get_learning_rate(group))])
+        factor_digest = compute_digest([self._round_factor, *self._description])
+        return f"{rate_digest[:5]}:{factor_digest[:5]}|{compute_digest(list_lengths(self._scheduler))[:4]}"
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""
@@ -185,9 +191,9 @@ class Schedule:
                 f"at position {position:,}, so a restarted worker would take them for a checkpoint of this run; set "
                 'both group["lr"] and group["initial_lr"] to the intended rate before creating the scheduler'
             )
-            if self._unit == "round" or position > self._local_steps:
+            if not self._has_started or position > (0 if self._unit == "round" else self._local_steps):
                 raise error
-            self._round_unit_error = error
+            self._round_unit_error = error if position > 0 else None
 
     def _find_rates(self, scheduler: LRScheduler, candidates: list[list[float]]) -> int | None:
         """Returns the first position in the run at which the optimizer's rates equal one of `candidates`."""

@@ -10,13 +10,19 @@ _POSITION_ATTRIBUTES = "T_0", "T_max", "_milestones", "milestones", "step_size",
 _SAMPLE_COUNT = 33
 
 
-def describe_schedule(scheduler: LRScheduler, run_length: int) -> list[float]:
-    """Returns numbers that determine later rates and do not change with the position, as far as they are known."""
+def list_lengths(scheduler: LRScheduler | None) -> list[float]:
+    """Returns the lengths and milestones of the scheduler and its phases, which do not depend on the initial rate."""
     values: list[float] = []
     for name in _POSITION_ATTRIBUTES:
         value = getattr(scheduler, name, None)
         positions = list(value) if isinstance(value, Iterable) else [value]
         values += [position for position in positions if isinstance(position, int | float)]
+    return values + [value for part in getattr(scheduler, "_schedulers", []) for value in list_lengths(part)]
+
+
+def describe_schedule(scheduler: LRScheduler, run_length: int) -> list[float]:
+    """Returns numbers that determine later rates and do not change with the position, as far as they are known."""
+    values = list_lengths(scheduler)
     for function in getattr(scheduler, "lr_lambdas", [])[-1:]:
         values += [float(function(int(position))) for position in np.linspace(0, run_length - 1, _SAMPLE_COUNT)]
     for part in getattr(scheduler, "_schedulers", []):

@@ -29,6 +29,7 @@ from pullpush.worker.torch.schedule_checks import (
 )
 from pullpush.worker.torch.second_moment import average_second_moments, find_linear_weight, select_averaged_parameters
 from pullpush.worker.torch.stall import StallDetector
+from pullpush.worker.torch.start_marker import StartMarker
 from pullpush.worker.torch.tensors import (
     convert_to_arrays,
     describe_tensors,
@@ -100,7 +101,15 @@ class Worker:
         self._bypass_detector: BypassDetector | None = None
         self._initial_samples: dict[str, torch.Tensor] | None = sample_parameters(model)
         run = self.config.run
-        self._schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
+        self._start_marker = StartMarker(self.config, self.index, self.array_worker.verified_commit)
+        self._schedule = Schedule(
+            optimizer,
+            scheduler,
+            scheduler_unit,
+            run.rounds,
+            run.local_steps,
+            has_started=self._start_marker.has_started,
+        )
         self._correction: DriftCorrection
         self._averaged_parameters: set[torch.Tensor] = set()
         self._linear_weight: torch.Tensor | None = None
@@ -229,7 +238,9 @@ class Worker:
         is_used = self.step_count + self._excess_step_count >= run.local_steps + later_round_count * (
             run.local_steps - 1
         )
-        return is_used and self.step_count > 0 and current.number > 1
+        # A short round 1 would lower the next deadline, so it is shortened only if it is the last and that suffices.
+        can_shorten = current.number > 1 or (later_round_count == 0 and self._excess_step_count < run.local_steps)
+        return is_used and self.step_count > 0 and can_shorten
 
     def _needs_calibration_step(self) -> bool:
         if not self._batch_norm or not self._batch_norm.count_calibration_step():
@@ -264,6 +275,7 @@ class Worker:
         self._averaged_parameters = select_averaged_parameters(self._model, self.array_worker.algorithm.second_moment)
         self._linear_weight = find_linear_weight(self._model)
         self._schedule.begin_round(current.schedule_round)
+        self._start_marker.record_round(current.number)
         if self._batch_norm:
             self._batch_norm.begin_round(current.number, self._get_learning_rates())
         if self.config.algorithm.batch_norm == "fleet":
