@@ -22,3 +22,4 @@ Those would silently discard up to all of the second one's training, which is wo
 
 `test_warm_start_takes_no_more_steps_than_the_run_has` in tests/pytorch/test_batch_norm_properties.py.
 Its case of one step a round is expected to fail. `test_warm_start_of_one_round_takes_no_more_steps_than_the_run_has` covers a single round.
+The run of `test_buffers_from_different_data_are_replaced_and_the_first_step_is_undone` now has six local steps for five, and the same expected weights.

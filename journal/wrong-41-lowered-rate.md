@@ -18,7 +18,7 @@ cases, but the worker's history is not. A worker now writes a file when it begin
 
 ## Cost
 
-A worker that moves to another host during round 1 with a checkpoint of only its optimizer is refused until that round commits. So is a new run that
+A worker that moves to another host during round 1 with a checkpoint of only its optimizer is refused until that round commits. So is a run in a new directory that
 finds such a checkpoint of an earlier one.
 
 One replay of the schedule at the start, only if the rate differs from the schedule's first.

@@ -82,7 +82,7 @@ def test_buffers_from_different_data_are_replaced_and_the_first_step_is_undone(t
         take_step(expected, optimizer, batch)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
     with (
-        start_cluster(tmp_path, model, rounds=1, local_steps=5, algorithm=ALGORITHM) as cluster,
+        start_cluster(tmp_path, model, rounds=1, local_steps=len(batches), algorithm=ALGORITHM) as cluster,
         Worker(model, optimizer, cluster.config.path, index=0) as worker,
     ):
         for batch in worker.iterate(batches):

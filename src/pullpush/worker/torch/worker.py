@@ -101,7 +101,7 @@ class Worker:
         self._bypass_detector: BypassDetector | None = None
         self._initial_samples: dict[str, torch.Tensor] | None = sample_parameters(model)
         run = self.config.run
-        self._start_marker = StartMarker(self.config, self.index, self.array_worker.verified_commit)
+        self._start_marker = StartMarker(self.config, self.index)
         self._schedule = Schedule(
             optimizer,
             scheduler,
@@ -264,6 +264,7 @@ class Worker:
             load_start(self._model, self.array_worker)
             if self._batch_norm:
                 self._batch_norm.close()
+        self._start_marker.record_round(is_first=self.round is not None and self.round.number == 1)
 
     def _load_start(self) -> None:
         load_start(self._model, self.array_worker)
@@ -275,7 +276,6 @@ class Worker:
         self._averaged_parameters = select_averaged_parameters(self._model, self.array_worker.algorithm.second_moment)
         self._linear_weight = find_linear_weight(self._model)
         self._schedule.begin_round(current.schedule_round)
-        self._start_marker.record_round(current.number)
         if self._batch_norm:
             self._batch_norm.begin_round(current.number, self._get_learning_rates())
         if self.config.algorithm.batch_norm == "fleet":
