@@ -206,6 +206,10 @@ class Follower:
                 await self._stored_replicas.check_hosts(view)
             if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return
+        if witness_head and view.list_absent():  # The ready peers may have missed these.
+            self.failure = await self._log.read_state(RunFailure) or self.failure
+            if adopted := await self._log.read_state(AdoptedMembership):
+                self.adopt_membership(adopted)
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
