@@ -11,9 +11,12 @@ exits on a NaN loss did so at every restart, and the run stalled.
 
 **Rejected, on paper.** A limit on the correction's norm would have to guess at what size a model diverges.
 
-**Open.** In 2 of the retester's 4 runs, the script exited six or more times over several rounds. Presumably a restart survives one round and stores
-another bad correction. `test_clipped_update_does_not_enlarge_the_correction` is expected to fail.
+**Second fix.** In 2 of the retester's 4 runs, the script still exited six or more times, because the correction and the offset had absorbed the unclipped update.
+The commit gives a scale that needs no guess: if the update is further from the aggregate than 30 times both the spread and the aggregate's norm, the worker drops its offset
+and returns to the correction that it had stored. Four runs of the retester's script then had at most one exit, from the optimizer's own momentum.
+With two workers, the huge update enlarges the spread too, and only the first fix applies.
 
 **Cost.** A worker that restarts three times without an included round relearns its correction.
 
 **Test.** `test_correction_that_ends_each_restart_is_loaded_once`. The other tests of that file now load from a copy, with the same assertions.
+Its last two tests cover the second fix. The fault checker's `check_drift_gain` now also accepts a gain of zero for a scaled update, and for no other.

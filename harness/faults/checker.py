@@ -270,6 +270,7 @@ def check_refused_work(evidence):
 
 def check_drift_gain(evidence):
     """An included worker scales its drift gain by its nominal weight over its share of the data."""
+    scaled_marks = {(event.worker, event.mark) for event in evidence.events[Sent] if event.update_factor != 1}
     get_gain_factors = functools.cache(functools.partial(compute_gain_factors, evidence.config))
     counts = {stored.membership.worker_count for stored in evidence.stored.values()}
     for event in evidence.events[Answered]:
@@ -285,6 +286,8 @@ def check_drift_gain(evidence):
         allowed = [
             get_gain_factors(count)[event.worker] for count in counts if count >= max(parent_count, event.worker + 1)
         ]
+        if (event.worker, event.mark) in scaled_marks and abs(factor) < WEIGHT_TOLERANCE:
+            continue  # A worker keeps an update that is far larger than the others' out of its correction.
         if not any(math.isclose(factor, value, rel_tol=WEIGHT_TOLERANCE) for value in allowed):
             yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 

@@ -367,6 +367,16 @@ def test_previous_drift_factor_is_accepted_only_in_the_round_that_adds_workers(r
     assert ("check_drift_gain" not in history.find_violations()) == is_accepted
 
 
+@pytest.mark.parametrize(
+    ("update_factor", "correction_step", "is_accepted"), [(-1000, 0.0, True), (-1000, -0.075, False), (1, 0.0, False)]
+)
+def test_only_a_scaled_update_may_be_left_out_of_the_correction(update_factor, correction_step, is_accepted):
+    history = History()
+    history.sent[2, 1].update_factor = update_factor
+    history.answered[2, 1].correction_step = correction_step
+    assert ("check_drift_gain" not in history.find_violations()) == is_accepted
+
+
 def test_stale_head_within_the_clock_error_passes():
     history = History()
     history.add(create_observation("reader-2", "head", 1, 21))

@@ -108,7 +108,6 @@ def test_correction_that_ends_each_restart_is_loaded_once(tmp_path):
         np.testing.assert_allclose(correction, expected, rtol=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HANG-94: the correction takes the unclipped update")
 def test_clipped_update_does_not_enlarge_the_correction(tmp_path):
     def train_worker(index):
         with ArrayWorker(TENSORS, cluster.config.path, index=index) as worker:
@@ -120,3 +119,24 @@ def test_clipped_update_does_not_enlarge_the_correction(tmp_path):
     run = RunSettings(rounds=5, local_steps=10, quorum=4)
     with start_array_cluster(tmp_path, TENSORS, run, worker_count=4) as cluster, ThreadPoolExecutor(4) as executor:
         assert max(executor.map(train_worker, range(4))) < 100
+
+
+def test_round_after_a_clipped_update_starts_from_the_commit_and_the_previous_correction(tmp_path):
+    """HANG-94"""
+
+    def train_worker(index):
+        with ArrayWorker(TENSORS, cluster.config.path, index=index) as worker:
+            for update in (1 + index, 1 + index if index else 1e6):
+                worker.begin_round()
+                previous_correction = worker.correction.copy()
+                worker.parameters += update
+                worker.finish_round(10, 1.0)
+            worker.begin_round()
+            assert np.abs(worker.parameters).max() < 100
+            return worker.correction.copy(), previous_correction
+
+    run = RunSettings(rounds=5, local_steps=10, quorum=4)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=4) as cluster, ThreadPoolExecutor(4) as executor:
+        (actual, expected), *_ = executor.map(train_worker, range(4))
+    assert expected.min() > 0.1
+    np.testing.assert_allclose(actual, expected, rtol=0.01)

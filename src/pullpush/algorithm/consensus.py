@@ -11,7 +11,7 @@ import math
 import numpy as np
 
 from pullpush.algorithm.codec import encode
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, Indices, compile_kernel
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
 from pullpush.algorithm.settings import ResolvedSettings
 
 # The drift correction divides by one round's learning rate and is multiplied by a later round's, so it amplifies any
@@ -20,6 +20,8 @@ _MAX_RESIDUAL_GROWTH = 2
 """The factor by which a falling learning rate may enlarge the quantization residual, relative to the update."""
 _MIN_RATE_FRACTION = 0.1
 """The smallest divisor of the drift correction, as a fraction of the recent peak rate."""
+_MAX_UPDATE_RATIO = 30
+"""The distance from the aggregate beyond which an update has diverged, in spreads and in norms of the aggregate."""
 
 
 @compile_kernel()
@@ -36,21 +38,29 @@ def _add_difference(local: Floats, start: Floats, factors: Floats, total: Floats
 @compile_kernel(reassociate=True)
 def _update_correction(
     update: Floats, model: Floats, start: Floats, gains: Floats, decay: float, local: Floats, correction: Floats
-) -> float:
-    """Advances `correction`, replaces `local` by its deviation from the average and returns its squared norm."""
-    squared_norm = 0.0
+) -> Doubles:
+    """Advances `correction`, and replaces `local` by its deviation from the average.
+
+    Returns the squared norms of that deviation, of the aggregate less the worker's update, and of the aggregate.
+    """
+    squared_norms = np.zeros(3)
     for block in range(len(gains)):
         first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
         u, x, s = update[first:last], model[first:last], start[first:last]
         y, c = local[first:last], correction[first:last]
         gain = gains[block]
-        total = np.float32(0)
+        total = difference_total = update_total = np.float32(0)
         for j in range(BLOCK_SIZE):
-            c[j] = decay * c[j] + gain * (u[j] - (y[j] - s[j]))
+            difference = u[j] - (y[j] - s[j])
+            c[j] = decay * c[j] + gain * difference
             y[j] = (y[j] - x[j]) - u[j]
             total += y[j] * y[j]
-        squared_norm += float(total)
-    return squared_norm
+            difference_total += difference * difference
+            update_total += u[j] * u[j]
+        squared_norms[0] += total
+        squared_norms[1] += difference_total
+        squared_norms[2] += update_total
+    return squared_norms
 
 
 @compile_kernel()
@@ -81,6 +91,7 @@ class ConsensusState:
         self._previous_rates = np.zeros(len(block_tensors), np.float32)
         self._peak_rates = np.zeros_like(self._previous_rates)
         self._squared_deviation: float | None = None
+        self._squared_difference = self._squared_aggregate = 0.0
 
     def begin_round(self, model: Floats, spread: float) -> None:
         """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
@@ -96,6 +107,7 @@ class ConsensusState:
             push = self._settings.push * spread / distance if distance else 0.0
             _compute_start(model, 1 - self._settings.pull + push, self.local, self.start)
         self._squared_deviation = None
+        self._squared_difference = self._squared_aggregate = 0.0
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
         """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
@@ -122,7 +134,7 @@ class ConsensusState:
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
         values = get_value_range(blocks)
-        self._squared_deviation = (self._squared_deviation or 0.0) + _update_correction(
+        squared_deviation, squared_difference, squared_aggregate = _update_correction(
             update,
             previous_model,
             self.start[values],
@@ -130,7 +142,14 @@ class ConsensusState:
             self._settings.drift_decay,
             self.local[values],
             self.correction[values],
-        )
+        ).tolist()
+        self._squared_deviation = (self._squared_deviation or 0.0) + squared_deviation
+        self._squared_difference += squared_difference
+        self._squared_aggregate += squared_aggregate
+
+    def has_diverged(self, spread: float) -> bool:
+        """Call after `absorb_aggregate`. Returns whether the update was far larger than the other workers'."""
+        return self._squared_difference > _MAX_UPDATE_RATIO**2 * max(spread**2, self._squared_aggregate)
 
     def reset(self) -> None:
         """Forgets the offset and the drift correction, after local training diverged."""

@@ -229,7 +229,11 @@ class ArrayWorker:
         if is_included:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
             record_contribution()
-            if self.algorithm.drift_gain:
+            if self._consensus.has_diverged(self.verified_commit.spread):
+                # The rule clipped the update, but its correction and offset would make the next rounds diverge too.
+                self._consensus.reset()
+                self._correction_files.load_correction(verified_round)
+            elif self.algorithm.drift_gain:
                 self._correction_files.save_correction(current.number)
             return Outcome(True)
         self._send_report(WorkerReport("verified", verified_round, discarded_seconds=train_seconds))
