@@ -157,3 +157,17 @@ def test_parameter_that_is_added_during_the_run_is_refused(tmp_path, add_paramet
         for batch in worker.iterate(create_batches(0)):
             add_parameter(model, optimizer)
             take_step(model, optimizer, batch)
+
+
+def test_infinite_second_moment_is_reset_after_an_included_round(tmp_path):
+    """OTHER-27"""
+    model = nn.Linear(8, 4)
+    optimizer = torch.optim.AdamW(model.parameters())
+    batches = create_batches(0, count=4)
+    batches[0][0][:, 0] = 1e30
+    with start_cluster(tmp_path, model, rounds=2, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for batch in worker.iterate(iter(batches)):
+                take_step(model, optimizer, batch)
+        assert len(read_records(cluster)) == 2
+    assert optimizer.state[model.weight]["exp_avg_sq"].isfinite().all()

@@ -308,6 +308,8 @@ class Worker:
             restore_states(self._optimizer, self._initial_state)
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
+        elif not _are_finite(tensor for tensor in list_state_tensors(self._optimizer) if tensor.ndim > 0):
+            restore_states(self._optimizer, self._initial_state)  # A squared gradient overflowed, but no weight did.
 
     def _has_diverged(self) -> bool:
         return not _are_finite([*get_tensors(self._model).values(), *list_state_tensors(self._optimizer)])
