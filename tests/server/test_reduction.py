@@ -1,5 +1,7 @@
 """The two-stage reduction against the same arithmetic done in one place."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -109,3 +111,36 @@ def test_aggregator_without_contributions_has_an_empty_site_sum(rule):
         )
         numbers = range(len(reduction.split_site_sum(reduction.site_sum_size)))
         assert reduction.site_sum_size == sum(len(reduction.sum_segment("own", number)) for number in numbers) == 0
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "holder_count", "is_committed"),
+    [
+        (3, 1, True),
+        (20, 4, False),
+        (20, 5, True),
+        (256, 50, False),
+        (256, 100, True),
+        pytest.param(
+            20, 4, True, marks=pytest.mark.xfail(strict=True, reason="WRONG-105: at most 2f workers call the layer")
+        ),
+    ],
+)
+def test_unused_batch_norm_layer_gets_the_statistics_of_more_than_2f_workers(worker_count, holder_count, is_committed):
+    """WRONG-105"""
+    majority_values = {"new.running_mean": 0, "new.running_var": 1, "old.running_mean": 0.5, "counter": 0}
+    specs = [TensorSpec(name, "float32", (3000,), "buffer") for name in majority_values]
+    slicing = create_slicing((*SPECS, *specs))
+    byzantine_count = worker_count // 10
+    payloads = np.zeros((worker_count, slicing.layout.buffer_size), np.uint8)
+    for index, payload in enumerate(payloads):
+        holder_value = 1e9 if index < byzantine_count else 7
+        for spec in specs:
+            slicing.layout.get_view(spec, payload)[:] = (
+                holder_value if index < holder_count else majority_values[spec.name]
+            )
+    config = SimpleNamespace(algorithm=AlgorithmSettings(), byzantine_count=byzantine_count)
+    result = reduce_over_sites(config, slicing, slicing.indices[-1], payloads, np.ones(worker_count), 3)
+    for spec in specs:
+        expected = 7 if is_committed and spec.name.startswith("new") else majority_values[spec.name]
+        assert (slicing.layout.get_view(spec, result) == expected).all()

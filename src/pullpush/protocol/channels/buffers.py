@@ -1,6 +1,7 @@
 """The channel of the model's buffers, such as BatchNorm's running statistics."""
 
 import math
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,7 @@ from pullpush.protocol.layout import Array, is_floating
 MAX_SUMMARY_ROWS = 64
 """The median is exact up to this many workers. Beyond it, up to 16 sites send about this many rows in all."""
 _SEGMENT_BYTES = 2**14
+_INITIAL_STATISTICS = {"running_mean": 0, "running_var": 1}
 
 
 class BufferChannel(Channel):
@@ -39,6 +41,26 @@ class BufferChannel(Channel):
     def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
         return _select_ranks(rows.view(self._get_dtype(segment)), _get_summary_ranks(contributor_count, site_count))
 
+    def fill_abstentions(
+        self, rows: Bytes, segment: slice, contributor_count: int, site_count: int, byzantine_count: int
+    ) -> Bytes:
+        """If half of the rows still have a BatchNorm layer's initial statistics, they follow more than 2f others."""
+        stride = _get_summary_ranks(contributor_count, site_count).step
+        max_byzantine_rows = math.ceil(byzantine_count / stride) + (site_count if stride > 1 else 0)
+        for span, initial_value in self._statistics_spans:
+            if span.start >= segment.stop or span.stop <= segment.start:
+                continue
+            values = rows[:, max(span.start - segment.start, 0) : span.stop - segment.start].view(
+                self._get_dtype(segment)
+            )
+            is_initial = values == initial_value
+            voter_counts = len(rows) - is_initial.sum(axis=0)
+            if (2 * voter_counts <= len(rows)).all():
+                columns = np.flatnonzero(voter_counts > 2 * max_byzantine_rows)
+                votes = np.where(is_initial, np.nan, values.astype(np.float64))[:, columns]
+                values[:, columns] = np.nanquantile(votes, 0.5, axis=0, method="lower") if len(columns) else 0
+        return rows
+
     def combine_rows(self, rows: Bytes, segment: slice) -> Bytes:
         dtype = self._get_dtype(segment)
         middle_rows = _select_ranks(rows.view(dtype), slice((len(rows) - 1) // 2, len(rows) // 2 + 1)).view(dtype)
@@ -48,6 +70,18 @@ class BufferChannel(Channel):
             median = np.where(median == upper, median, midpoint.astype(dtype))
         result: Bytes = median.view(np.uint8)
         return result
+
+    @cached_property
+    def _statistics_spans(self) -> list[tuple[slice, int]]:
+        """The byte range and the initial value of each running mean and variance."""
+        storage = np.empty(self.size, np.uint8)
+        spans = []
+        for spec in self.layout.get_specs("buffer"):
+            if (initial_value := _INITIAL_STATISTICS.get(spec.name.rpartition(".")[2])) is not None:
+                view = self.layout.get_view(spec, storage)
+                start = view.ctypes.data - storage.ctypes.data
+                spans.append((slice(start, start + view.nbytes), initial_value))
+        return spans
 
     def _get_dtype(self, segment: slice) -> np.dtype[Any]:
         return next(dtype for dtype, span in self.layout.buffer_runs if segment.start < span.stop)

@@ -11,8 +11,9 @@ class Channel(ABC):
     """A fixed-size payload that every worker uploads in every round, and the committed value that results from it.
 
     In a round, a worker gets a copy of the value and calls `compute_payload`; its aggregator calls `validate_payload`
-    and `summarize_rows`; the owner calls `combine_rows`; replicas, workers and readers call `apply_aggregate`.
-    Filtered workers take no part. Snapshots store the value, which starts as zeros. Instances hold no state.
+    and `summarize_rows`; the owner calls `fill_abstentions` and `combine_rows`; replicas, workers and readers call
+    `apply_aggregate`. Filtered workers take no part. Snapshots store the value, which starts as zeros.
+    Instances hold no state.
     """
 
     def __init__(self, layout: Layout) -> None:
@@ -41,6 +42,12 @@ class Channel(ABC):
 
     def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
         """Returns the rows that a site sends to the owner, given `rows[worker, byte of segment]` of its workers."""
+        return rows
+
+    def fill_abstentions(
+        self, rows: Bytes, segment: slice, contributor_count: int, site_count: int, byzantine_count: int
+    ) -> Bytes:
+        """Returns the summary rows of all sites, with a substitute for each value that a worker has not measured."""
         return rows
 
     @abstractmethod

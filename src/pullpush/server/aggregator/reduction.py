@@ -92,6 +92,8 @@ class ChannelReduction(Reduction):
 
     def combine_segment(self, index: int, site_segments: list[Bytes]) -> Bytes:
         rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[index])
+        counts = self.plan.contributor_count, len(self.plan.sources), self.plan.byzantine_count
+        rows = self._channel.fill_abstentions(rows, self._segments[index], *counts)
         return self._channel.combine_rows(rows, self._segments[index])
 
 
