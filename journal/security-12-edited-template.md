@@ -14,6 +14,10 @@ show the edit. A template without bundles is refused if it has revocations and f
 
 **Cost.** After an edit of `[[workers]]` other than an append, `init` asks the servers once. Without bundles, deleting a harmless last entry is refused too.
 
-**Open.** Records name no hosts, so without bundles an edit that keeps the worker count is not detected.
+Records name no hosts, so without bundles an edit that kept the worker count passed. `init` now keeps each version of the file with the credentials,
+and `archive` copies them. Host names in the records were not taken: they would change the protocol, and make every renamed host a membership change.
 
-**Tests.** `tests/cli/test_shifted_revocations.py`, with an expected failure for the open case.
+An archive that an earlier release wrote holds nothing to compare with. If it has revocations and its cluster file is newer than its timings, it is refused until the
+operator confirms the indices. A copy that loses modification times can cause that refusal, or hide an earlier edit.
+
+**Tests.** `tests/cli/test_shifted_revocations.py`.

@@ -16,6 +16,8 @@ indices must keep every remaining revoked machine in the key.
 
 **Cost.** Without a summary or an archive, up to two more queries to the servers. Readmitting a worker and shifting indices take two edits.
 
-**Open.** With no summary, no archive and stopped servers, the run's worker count is unknown, and case 1 remains.
+With no summary, no archive and stopped servers, the run's worker count is unknown, and case 1 remained. Nor does a known count show which bundles the workers used.
+`init --template` now finds every machine that had a revoked index in a kept version since the revision of round 0, or in any version if that revision is unknown.
+It refuses until `run.revoked_workers` lists them all. That can exclude an honest worker, until the operator readmits it in the new file.
 
-**Tests.** The last three in `tests/cli/test_shifted_revocations.py`, with an expected failure for the open case.
+**Tests.** `test_bundles_that_the_run_ignored_*` and the tests after it in `tests/cli/test_shifted_revocations.py`.

@@ -1,6 +1,7 @@
 """An edit of `[[workers]]` does not move a run's revocations to other machines."""
 
 import json
+import re
 import shutil
 
 import numpy as np
@@ -11,7 +12,8 @@ import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
 from pullpush.errors import ConfigError
-from pullpush.launcher.deploy.revocations import find_run_worker_count
+from pullpush.inspection.summary import write_run_outputs
+from pullpush.launcher.deploy.revocations import find_first_revision, find_run_worker_count
 from pullpush.transport.credentials import record_revocations
 from tests.cli.commands import reserve_port_range
 from tests.inspection.commands import run_command
@@ -75,32 +77,31 @@ def test_template_without_bundles_is_compared_with_its_summary(tmp_path, templat
         create_next_run(tmp_path, template)
 
 
-UNRECORDED_HOSTS = pytest.mark.xfail(strict=True, reason="SECURITY-12: an archive's records do not name the hosts")
-
-
-@pytest.mark.parametrize("hosts", [HOSTS[1:], pytest.param([*HOSTS[1:], "new"], marks=UNRECORDED_HOSTS)])
-def test_edited_cluster_file_of_an_archive_is_refused(tmp_path, hosts):
-    run = RunSettings(rounds=3, quorum=1)
-    with (
-        start_array_cluster(tmp_path / "night", TENSORS, run, worker_count=4) as cluster,
-        pullpush.Client(cluster.config.path) as client,
-    ):
-        client.get_head()
-        record_revocations(cluster.config, [1])
-        client.archive(tmp_path / "archive")
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+@pytest.mark.parametrize("hosts", [HOSTS[1:], [*HOSTS[1:], "new"]])
+def test_edited_cluster_file_of_an_archive_is_refused(tmp_path, hosts, is_earlier_release):
+    with start_array_cluster(tmp_path / "night", TENSORS, RunSettings(rounds=3, quorum=1), worker_count=4) as cluster:
+        set_worker_hosts(cluster.config.path, HOSTS)
+        with pullpush.Client(cluster.config.path) as client:
+            client.get_head()
+            record_revocations(cluster.config, [1])
+            client.archive(tmp_path / "first-archive")
+    run_command("archive", tmp_path / "first-archive", tmp_path / "archive")
+    if is_earlier_release:
+        (tmp_path / "archive" / "cluster-file-version-0.toml").unlink()
     path = tmp_path / "archive" / "cluster.toml"
-    set_worker_hosts(path, HOSTS)
     assert create_next_run(tmp_path, path, "control") == {"first", "third", "fourth"}
     set_worker_hosts(path, hosts)
     with pytest.raises(ConfigError, match="undo the edit"):
         create_next_run(tmp_path, path)
-
-
-UNKNOWN_WORKER_COUNT = pytest.mark.xfail(strict=True, reason="SECURITY-13: no summary, archive or server has the count")
+    set_worker_hosts(path, HOSTS)
+    if is_earlier_release:
+        shutil.copy(path, path.with_name("cluster-file-version-0.toml"))
+    assert create_next_run(tmp_path, path) == {"first", "third", "fourth"}
 
 
 @pytest.mark.parametrize("revoked_index", [0, 1])
-@pytest.mark.parametrize("missing", [None, "bundle", pytest.param("summary", marks=UNKNOWN_WORKER_COUNT)])
+@pytest.mark.parametrize("missing", [None, "bundle", "summary"])
 def test_bundles_that_the_run_ignored_do_not_define_its_indices(tmp_path, template, revoked_index, missing):
     set_worker_hosts(template, HOSTS[1:])
     run_command("init", template)
@@ -109,18 +110,58 @@ def test_bundles_that_the_run_ignored_do_not_define_its_indices(tmp_path, templa
         template.with_name("summary.json").write_text(json.dumps({"workers": 4, "revoked": [revoked_index]}))
     if missing == "bundle":
         shutil.rmtree(template.with_name("bundles") / HOSTS[0])
-    with pytest.raises(ConfigError, match="undo the edit"):
+    suspect_indices = [revoked_index, revoked_index + 1]  # The hosts may have restarted with the second bundles.
+    expected = set(HOSTS) - {HOSTS[index] for index in suspect_indices}
+    if (missing, revoked_index) == ("summary", 0):  # The other suspect has left the file.
+        assert create_next_run(tmp_path, template) == expected
+        return
+    if missing == "summary":
+        suspect_indices = [index - 1 for index in suspect_indices]
+        expected.remove(HOSTS[0])
+    else:
+        with pytest.raises(ConfigError, match="undo the edit"):
+            create_next_run(tmp_path, template)
+        set_worker_hosts(template, HOSTS)
+        run_command("init", template)
+    setting = f"revoked_workers = {suspect_indices}"
+    with pytest.raises(ConfigError, match=re.escape(setting)):
         create_next_run(tmp_path, template)
-    set_worker_hosts(template, HOSTS)
-    assert create_next_run(tmp_path, template) == set(HOSTS) - {HOSTS[revoked_index]}
+    template.write_text(template.read_text().replace("[run]", f"[run]\n{setting}"))
+    assert create_next_run(tmp_path, template) == expected
+
+
+def test_started_run_keeps_the_indices_of_its_hosts(template):
+    template.with_name("summary.json").write_text(json.dumps({"workers": 4, "revoked": []}))
+    set_worker_hosts(template, [*HOSTS[1:], "new"])
+    with pytest.raises(ConfigError, match="host hostile cannot change from worker 1 to worker 0"):
+        run_command("init", template)
+    set_worker_hosts(template, ["new", "hostile", "third", "third", "hostile"])
     run_command("init", template)
 
 
+def test_shift_is_ambiguous_only_after_the_revision_of_round_0(tmp_path, template):
+    def write_summary(first_revision):
+        summary = {"workers": 4, "revoked": [1], "first_revision": first_revision}
+        template.with_name("summary.json").write_text(json.dumps(summary))
+
+    set_worker_hosts(template, [*HOSTS[1:], "new"])
+    run_command("init", template)
+    shutil.rmtree(template.with_name("bundles"))
+    write_summary(1)
+    with pytest.raises(ConfigError, match="may also mean host hostile"):
+        create_next_run(tmp_path, template)
+    write_summary(2)
+    assert create_next_run(tmp_path, template) == {"hostile", "fourth", "new"}
+
+
 def test_worker_count_is_read_from_the_servers_without_a_summary(tmp_path):
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=3, quorum=1), worker_count=4) as cluster:
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=3, quorum=1, revision=7), worker_count=4) as cluster:
         with pullpush.Client(cluster.config.path) as client:
             client.get_head()
-        assert find_run_worker_count(cluster.config) == 4
+            assert find_run_worker_count(cluster.config) == 4
+            assert find_first_revision(cluster.config) == 7
+            write_run_outputs(client, tmp_path, {})
+        assert find_first_revision(cluster.config) == 7
 
 
 @pytest.mark.parametrize("remaining_index", [1, 2])

@@ -57,6 +57,11 @@ def describe_record(record: Record) -> dict[str, Any]:
     }
 
 
+def get_file_revision(record: Record) -> int:
+    """Returns the `run.revision` that the run had adopted at this round, or 0 if it recorded none."""
+    return record.membership.file_version.revision if record.membership and record.membership.file_version else 0
+
+
 def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
     """Returns the content of summary.json. Times run from the commit of round 0 to the last commit."""
     head = statistics.records[-1]
@@ -81,6 +86,7 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
         "sites": statistics.site_totals,
         "absent_rounds": statistics.absent_round_counts,
         "revoked": list(head.revoked),
+        "first_revision": get_file_revision(statistics.records[0]),
         "left_out_workers": msgspec.to_builtins(statistics.find_left_out_workers()),
     }
 

@@ -24,6 +24,8 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
 
 INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
+CLUSTER_FILE_VERSION_NAME = "cluster-file-version-{}.toml"
+"""By revision, in the operator's credentials and in an archive. These copies show which host had each worker index."""
 _MAX_TIMINGS_LAG_ROUNDS = 2  # A round's timings are stored once the workers have verified its commit.
 _REMEDY = "repeat `pullpush archive` to complete it"
 
@@ -81,6 +83,7 @@ def write_archive(
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config)
+    _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
     _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number <= index.round])
@@ -201,6 +204,16 @@ def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | N
         last_valid_config.document.save(target)
     elif is_valid or not target.exists():
         write_durably(target, [content])
+
+
+def _copy_cluster_file_versions(cluster_file: Path, archive_directory: Path, config: Config | None) -> None:
+    """Copies the versions that `init` or another archive has kept. Without any, `config` is the only known version."""
+    parent = config.credentials_directory if config else cluster_file.parent
+    sources = list(parent.glob(CLUSTER_FILE_VERSION_NAME.format("*")))
+    for source in sources:
+        write_durably(archive_directory / source.name, [source.read_bytes()])
+    if config and not any(archive_directory.glob(CLUSTER_FILE_VERSION_NAME.format("*"))):
+        config.document.save(archive_directory / CLUSTER_FILE_VERSION_NAME.format(config.run.revision or 0))
 
 
 def _merge_lines(source: Path, target: Path) -> None:

@@ -1,5 +1,6 @@
 """One directory per host and role, with the cluster file and only the credentials and the model that it needs."""
 
+import contextlib
 import filecmp
 import secrets
 from collections import defaultdict
@@ -15,6 +16,7 @@ from pullpush import files
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
+from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, SKETCH_SEED_FILE, Identity
 
@@ -116,6 +118,14 @@ def write_bundles(config: Config) -> list[Bundle]:
         config.run, credentials_directory=defaults.credentials_directory, initial_model=defaults.initial_model
     )
     model_hosts = {server.host for server in config.servers.values() if server.role in ("coordinator", "replica")}
+    document = replace(config.document, run=replace(run, revision=_assign_revision(config)))
+    # Earlier releases kept their versions only in the bundles.
+    for version in (*(earlier.document for earlier in load_cluster_file_versions(config)), document):
+        if (
+            not (path := source / CLUSTER_FILE_VERSION_NAME.format(version.run.revision or 0)).exists()
+            or version is document
+        ):
+            version.save(path)
     bundles = list_bundles(config)
     for bundle in bundles:
         names = bundle.credential_names | ({RUN_ID_FILE_NAME} if bundle.is_for_servers else set())
@@ -130,10 +140,22 @@ def write_bundles(config: Config) -> list[Bundle]:
         if bundle.is_for_servers and bundle.host in model_hosts:
             _copy_file(config.initial_model_path, bundle.directory / run.initial_model, 0o644)
     first_path, *other_paths = (bundle.directory / CLUSTER_FILE_NAME for bundle in bundles)
-    replace(config.document, run=replace(run, revision=_assign_revision(config))).save(first_path)
+    document.save(first_path)
     for path in other_paths:
         _copy_file(first_path, path, 0o644)
     return bundles
+
+
+def load_cluster_file_versions(config: Config) -> list[Config]:
+    """Returns the known versions of the cluster file for which `init` wrote bundles, by ascending revision."""
+    parents = config.credentials_directory, config.path.parent
+    paths = [path for parent in parents for path in sorted(parent.glob(CLUSTER_FILE_VERSION_NAME.format("*")))]
+    paths += sorted(config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}"))
+    versions = []
+    for path in {path.read_bytes(): path for path in paths}.values():
+        with contextlib.suppress(ConfigError):  # `init` replaces a damaged bundle.
+            versions.append(Config.load(path))
+    return sorted(versions, key=lambda version: version.run.revision or 0)
 
 
 def list_obsolete_bundles(config: Config) -> list[Path]:

@@ -1,10 +1,11 @@
 """Turns the options of `pullpush init` into a cluster file."""
 
 import itertools
+import math
 import os
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -17,12 +18,18 @@ from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSet
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
-from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME
-from pullpush.launcher.deploy.revocations import find_revoked_workers, find_run_revocations, find_run_worker_count
+from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME, load_cluster_file_versions
+from pullpush.launcher.deploy.revocations import (
+    find_first_revision,
+    find_revoked_workers,
+    find_run_revocations,
+    find_run_worker_count,
+)
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
-from pullpush.launcher.topology import plan_servers
+from pullpush.launcher.topology import get_worker_indices, plan_servers
+from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
-from pullpush.storage.store import Store
+from pullpush.storage.store import TIMINGS_FILE_NAME, Store
 from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
@@ -114,6 +121,9 @@ class ClusterPlan:
                 f"{template} has fewer workers than its run, so the revoked indices {list(revoked)} may name other "
                 f"machines now; {_SHIFT_REMEDY}"
             )
+        if revoked:
+            _check_unversioned_archive(config, revoked)
+            _check_ambiguous_revocations(config, revoked)
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
                 remark = f", and set run.revoked_workers = {list(revoked)} in the copy" if revoked else ""
@@ -169,25 +179,58 @@ def _claim_credentials(config: Config) -> None:
 
 
 def _load_newest_bundle(config: Config, worker_count: int | None = None) -> Config | None:
-    """Returns the cluster file as of the last `init`, unless the bundles are missing or damaged.
+    """Returns the cluster file as of the last `init`, if that is known.
 
-    If `worker_count` is given, only bundles with that many workers count.
+    If `worker_count` is given, only versions with that many workers count.
     """
-    paths = config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}")
-    try:  # A host that left the file keeps an older bundle.
-        versions = [version for version in map(Config.load, paths) if worker_count in (None, version.worker_count)]
-        return max(versions, key=lambda version: version.run.revision or 0, default=None)
-    except ConfigError:  # `init` replaces a damaged bundle.
-        return None
+    versions = reversed(load_cluster_file_versions(config))
+    return next((version for version in versions if worker_count in (None, version.worker_count)), None)
+
+
+def _list_workers(version: Config) -> list[tuple[str, int]]:
+    """Returns the host of each worker index, and the worker's rank on it."""
+    ranks: dict[str, Iterator[int]] = defaultdict(itertools.count)
+    return [(group.host, next(ranks[group.host])) for group in version.document.workers for _ in range(group.count)]
+
+
+def _check_unversioned_archive(config: Config, revoked: Collection[int]) -> None:
+    """Raises ConfigError if an earlier release's archive, which kept no versions, has a modified cluster file."""
+    timings_path = config.resolve_path(TIMINGS_FILE_NAME)  # `archive` writes it after the cluster file.
+    is_modified = timings_path.exists() and config.path.stat().st_mtime_ns > timings_path.stat().st_mtime_ns
+    if is_modified and not load_cluster_file_versions(config):
+        raise ConfigError(
+            f"{config.path} was modified after its archive was written, so the revoked indices {list(revoked)} may "
+            "name other machines now; if you changed [[workers]], undo the edit. Then copy the file to "
+            f"{config.resolve_path(CLUSTER_FILE_VERSION_NAME.format(0))} to confirm its worker indices"
+        )
+
+
+def _check_ambiguous_revocations(config: Config, revoked: Collection[int]) -> None:
+    """Raises ConfigError if `revoked` omits a worker that had a revoked index in a version of the run's file."""
+    workers = _list_workers(config)
+    versions = [(version, _list_workers(version)) for version in load_cluster_file_versions(config)]
+    if not (versions := [(version, earlier) for version, earlier in versions if workers[: len(earlier)] != earlier]):
+        return
+    run_revocations, first_revision = find_run_revocations(config), find_first_revision(config)
+    run_worker_count = find_run_worker_count(config) or math.inf
+    suspects = {
+        earlier[index]
+        for version, earlier in versions
+        if (version.run.revision or 0) >= first_revision and len(earlier) <= run_worker_count
+        for index in run_revocations
+        if index < len(earlier)
+    }
+    if admitted := [index for index, worker in enumerate(workers) if worker in suspects and index not in revoked]:
+        raise ConfigError(
+            f"{config.path}: the run's revoked indices {sorted(run_revocations)} may also mean host "
+            f"{workers[admitted[0]][0]}, since [[workers]] was edited and the run may have used either version; set "
+            f"run.revoked_workers = {sorted({*revoked, *admitted})} in this file, and readmit the workers that you "
+            "trust in the file that `init --template` writes"
+        )
 
 
 def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
-    """Raises ConfigError if an edit of `[[workers]]` since the last `init` has moved the revoked indices."""
-
-    def list_workers(version: Config) -> list[tuple[str, int]]:
-        """Returns the host of each worker index, and the worker's rank on it."""
-        ranks: dict[str, Iterator[int]] = defaultdict(itertools.count)
-        return [(group.host, next(ranks[group.host])) for group in version.document.workers for _ in range(group.count)]
+    """Raises ConfigError if an edit of `[[workers]]` since the last `init` has moved revoked or used indices."""
 
     def find_shifted_indices(indices: frozenset[int]) -> list[int] | None:
         """Returns the new indices of the workers that had `indices`, or None if the edit did not shift them."""
@@ -198,13 +241,13 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
 
     if not (previous := _load_newest_bundle(config)):
         return
-    old_workers, new_workers = list_workers(previous), list_workers(config)
+    old_workers, new_workers = _list_workers(previous), _list_workers(config)
     if is_template or new_workers[: len(old_workers)] != old_workers:
         run_worker_count = find_run_worker_count(config)
         if previous.worker_count < run_worker_count:  # The run ignored that version, and kept the earlier indices.
             if not (previous := _load_newest_bundle(config, run_worker_count)):
                 return
-            old_workers = list_workers(previous)
+            old_workers = _list_workers(previous)
     if new_workers[: len(old_workers)] == old_workers:
         return
     # The run's own revocations are permanent, so no value of run.revoked_workers can move them.
@@ -213,6 +256,8 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
             f"{config.path}: the worker indices have shifted, so the run's revoked indices {sorted(run_revocations)} "
             f"name other machines than in {previous.path}; {_SHIFT_REMEDY}"
         )
+    if run_worker_count and not is_template:
+        _check_host_indices(config, previous)
     shifted = find_shifted_indices(previous.revoked_workers)
     if shifted is not None and previous.revoked_workers == config.revoked_workers:
         raise ConfigError(
@@ -228,13 +273,25 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
 
 def _check_replica_is_kept(config: Config) -> None:
     """Raises ConfigError if an edit since the last `init` leaves no replica that knows the run's rounds."""
-    if previous := _load_newest_bundle(config):
+    if config.resolve_path(BUNDLES_DIRECTORY_NAME).exists() and (previous := _load_newest_bundle(config)):
         names = [replica.name for replica in previous.get_servers("replica")]
         if config.servers.keys().isdisjoint(names):
             raise ConfigError(
                 f"{config.path} lists none of the replicas {', '.join(names)}, which hold the run's rounds; add the "
                 "new replicas first, and remove these in later edits. If no round is stored on them, delete "
                 f"{config.resolve_path(BUNDLES_DIRECTORY_NAME)} and run `init` again"
+            )
+
+
+def _check_host_indices(config: Config, previous: Config) -> None:
+    """Raises ConfigError if a host exchanges an index for another. Its running workers would keep the old one."""
+    previous_indices = get_worker_indices(previous)
+    for host, indices in get_worker_indices(config).items():
+        old, new = set(previous_indices.get(host, ())), set(indices)
+        if old - new and new - old:
+            raise ConfigError(
+                f"{config.path}: the run has started, so host {host} cannot change from worker {min(old - new)} to "
+                f"worker {min(new - old)}; {_SHIFT_REMEDY}. To replace a host, change `host` in its entry"
             )
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from pullpush.client import Client
 from pullpush.config import Config, is_first_release_file
 from pullpush.errors import ConfigError, PullPushError, RefusedError
-from pullpush.inspection.summary import SUMMARY_FILE_NAME
+from pullpush.inspection.summary import SUMMARY_FILE_NAME, get_file_revision
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import read_revocations
 
@@ -20,6 +20,7 @@ _REMEDY = (
 
 class _Summary(msgspec.Struct):
     workers: int = 0
+    first_revision: int = 0
     revoked: tuple[int, ...] | None = None
     """Release 0.1.0 wrote neither this key nor revocation files."""
 
@@ -68,6 +69,17 @@ def find_run_worker_count(config: Config) -> int:
     with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
         if membership := client.get_head().membership:
             return membership.worker_count
+    return 0
+
+
+def find_first_revision(config: Config) -> int:
+    """Returns the `run.revision` with which the run started, from its archive, summary or servers; 0 if unknown."""
+    if record := Store(config.path.parent).find_record(0):
+        return get_file_revision(record)
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).first_revision
+    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
+        return get_file_revision(client.get_records(0, 0)[0])
     return 0
 
 
