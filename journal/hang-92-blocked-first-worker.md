@@ -12,4 +12,7 @@ That killed scripts during their data preparation ([WRONG-75](wrong-75-killed-pr
 
 **Not taken.** A plain timeout. It kills the script too, and a cold cache would skip the comparison, which brings back [WRONG-3](wrong-3-stale-initial-model.md).
 
+Also not taken: skipping the start if the files in `initial.trace.json` are unchanged, since the trace misses native reads and the environment; and a timeout
+on idleness, since a script that waits for new weights, or in a stalled download, is idle too.
+
 **Tests.** The expected failure in `tests/cli/test_blocked_first_worker.py`.
