@@ -9,9 +9,12 @@
 **Rejected.** A flag that the host has started before would stop a replaced disk from rejoining by itself. Refusing only a second round 0
 would miss two empty hosts beside a third that lags by a round.
 
-**Fix.** A ready replica stores its head's position, with the bundle's run id, in `<name>.head` beside the cluster file. If it restarts and
-cannot reach that position, only ready replicas that intersect every majority, or `resume`, make it ready. The run thus waits exactly if a majority had
-stored a round that nobody has now. A round that only a lost minority held stops nothing.
+**First attempt.** A ready replica stored its head's position, with the bundle's run id, in `<name>.head` beside the cluster file. If it could not reach
+that position after a restart, it waited for ready replicas that intersect every majority. The retester of the core showed that new, empty
+replicas became ready and gave it that proof, after the replacement of one of two hosts or a growth.
+
+**Fix.** The position is in the replica's status. If no replica has that round, every replica waits, unless those with a marker of an earlier round intersect
+every majority, or the operator uses `resume`. A replica without a marker proves nothing, and a round that only a lost minority held stops nothing.
 
 **Cost.** One small fsynced write per round and replica, which no commit waits for, so the file can lag by a round. After deleting `data/` on purpose, use
 `resume --round 0` or a new directory. A replica that cannot write beside its cluster file behaves as before.

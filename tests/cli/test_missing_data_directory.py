@@ -1,12 +1,19 @@
 """LOSS-28: servers that start without their data directory commit no round a second time."""
 
 import contextlib
+import re
 import shutil
 
 import pytest
 
 from pullpush.client import Client
+from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.replica.currency import find_missing_proof
 from tests.cli.commands import SCRIPT, reserve_port_range, run_pullpush, start_pullpush, wait_until
 
 
@@ -23,7 +30,8 @@ def wait_for_startup(client):
 
     def read_statuses():
         statuses = [status for status in client.get_replica_statuses().values() if status]
-        is_settled = all(status.is_ready or "is not mounted" in (status.problem or "") for status in statuses)
+        pattern = re.compile("is not mounted.*resume --round 0")
+        is_settled = all(status.is_ready or pattern.search(status.problem or "") for status in statuses)
         return len(statuses) == 3 and is_settled and statuses
 
     return wait_until(read_statuses)
@@ -61,8 +69,29 @@ def test_resume_gives_up_the_rounds_of_a_lost_data_directory(cluster_file):
     shutil.rmtree(cluster_file.with_name("data"))
     with Client(cluster_file, timeout_seconds=180) as client:
         with start_server(cluster_file):
-            assert all("resume --round 0" in (status.problem or "") for status in wait_for_startup(client))
+            assert all("is not mounted" in (status.problem or "") for status in wait_for_startup(client))
             run_pullpush("resume", cluster_file, "--round", 0)
             run_pullpush("workers", cluster_file, "--host", "gpu", "--", *SCRIPT)
         with start_server(cluster_file):
             assert client.get_head().round == 3
+
+
+@pytest.mark.parametrize(
+    ("marked_rounds", "must_wait"),
+    [
+        ((5, 5, 4), True),  # Two hosts lack their disks, and the third lags.
+        ((5, None, 4), True),  # The second is an empty replacement that has copied the third's rounds.
+        ((5, 4, 4), False),  # Only a lost minority had round 5.
+        ((4, None, None), False),
+    ],
+)
+def test_replicas_wait_if_a_majority_may_have_stored_a_missing_round(tmp_path, marked_rounds, must_wait):
+    head = Record(commit=Commit(round=4, attempt="a", parent_hash="", model_hash=""), config_hash="", committed_at=0)
+    statuses = {
+        f"replica-{index}": ReplicaStatus(
+            head=head, is_ready=False, problem=None, free_bytes=0, marked_position=number and (0, number)
+        )
+        for index, number in enumerate(marked_rounds)
+    }
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1) as cluster:
+        assert bool(find_missing_proof(ReplicaView(cluster.config, statuses), None)) == must_wait

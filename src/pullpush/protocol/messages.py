@@ -232,6 +232,8 @@ class ReplicaStatus(Struct, frozen=True):
     """The run's replicas that its cluster file lacks, and that a peer has introduced."""
     moved_replicas: tuple[Introduction, ...] = ()
     """The replicas that have introduced themselves at another address than its cluster file has."""
+    marked_position: tuple[int, int] | None = None
+    """The `position` of its head when it was last ready, from a file outside its data directory."""
     has_heard_peers: bool = True
     """False until every replica that runs, and can reach it, has had time to introduce itself."""
     log_id: LogId = NO_LOG_ID

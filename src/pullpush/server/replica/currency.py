@@ -7,20 +7,19 @@ from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaView
 
 
-def find_missing_proof(view: ReplicaView, witness_head: Record | None, missing_rounds: str | None = None) -> str | None:
+def find_missing_proof(view: ReplicaView, witness_head: Record | None) -> str | None:
     """Returns None if no exposed round is newer than `view.newest_head` and `witness_head`, or else why to wait.
 
     `view` includes the restarted replica itself. `witness_head` is the head of a commit log that is rolled back only
-    while every replica holds every exposed round. `missing_rounds` describes rounds that the replica has held and
-    cannot find.
+    while every replica holds every exposed round.
     """
     replica_sets = view.replica_sets
     if view.resumable_round < view.resumption.last_round:
         return _describe_kept_rounds(view)
     if replica_sets.intersects_every_majority(view.ready):
         return None
-    if missing_rounds:  # The others become ready, and give the proof above, unless a majority had those rounds.
-        return f"{missing_rounds}; {view.describe_remedy()}"
+    if missing_rounds := _describe_missing_rounds(view):
+        return missing_rounds
     if not view.list_absent():
         return None
     # The log has each round since its last rollback, and any ready replica has those before it.
@@ -33,6 +32,20 @@ def describe_wait(view: ReplicaView) -> str:
     """Returns which replicas may hold rounds that those of `view` lack, and the operator's way to give those up."""
     absent = ", ".join(view.list_absent()) or "a replica with the commit log's newest round"
     return f"waiting for {absent}, which may hold later rounds; {view.describe_remedy()}"
+
+
+def _describe_missing_rounds(view: ReplicaView) -> str | None:
+    """Returns None unless a majority may have stored a round that a head marker names, and that no replica has now."""
+    positions = {name: status.marked_position for name, status in view.valid.items() if status.marked_position}
+    head = view.newest_head
+    names = sorted(name for name in positions if head is None or positions[name] > head.position)
+    if not names or view.replica_sets.intersects_every_majority(positions.keys() - names):
+        return None
+    return (
+        f"round {max(positions.values())[1]} is no longer in the data directory of {', '.join(names)}; if a disk is "
+        "not mounted or run.data_directory has changed, stop that host's `pullpush server`, correct it and start it "
+        f"again; {view.describe_remedy()}"
+    )
 
 
 def _describe_kept_rounds(view: ReplicaView) -> str:

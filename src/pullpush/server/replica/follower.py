@@ -88,6 +88,7 @@ class Follower:
             problem=self.problem or self._sqlite_problem or self.damage,
             free_bytes=shutil.disk_usage(self._store.directory).free if self._store.directory.is_dir() else 0,
             is_loaded=chain.is_loaded,
+            marked_position=self._head_marker.position,
             is_diverged=self._is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
             resumption=self.decisions.resumption,
@@ -199,8 +200,7 @@ class Follower:
             return
         witness_head = logged if is_witnessed else None
         if not self.get_status().is_resumed:
-            missing_rounds = self._head_marker.describe_missing_rounds(chain.head)
-            if missing_proof := find_missing_proof(view, witness_head, missing_rounds):
+            if missing_proof := find_missing_proof(view, witness_head):
                 raise UnavailableError(missing_proof)
             if not view.has_majority() and not view.list_absent():
                 await self._stored_replicas.check_hosts(view)
