@@ -6,8 +6,9 @@ restarted, and waited for the stopped servers.
 
 **Cause.** `workers` learned of the run's end only from the leader.
 
-**Fix.** A worker that has verified the final round leaves a file for its launcher. `workers` then restarts nothing, and checks no deadline
-while such a script runs. A script that leaves its loop before the final round gives no such evidence.
+**Fix.** A worker that has verified the final round leaves a file for its launcher. `workers` then restarts nothing, and checks no deadline.
+It ends the scripts that lack the final model once no leader has answered for five to ten minutes; the first version gave 7 for such a straggler, as the
+retester of the core showed. A host of only stragglers still cannot know. A script that leaves its loop before the final round gives no such evidence.
 
 **Cost.** None.
 

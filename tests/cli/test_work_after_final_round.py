@@ -23,6 +23,13 @@ path.write_text("restarted" if is_restart else "finished")
 time.sleep(2)
 sys.exit(0 if is_restart else int(sys.argv[2]))
 """
+STRAGGLER = """
+import os, pathlib, sys, time
+if os.environ["RANK"] == "1":
+    time.sleep(120)
+    pathlib.Path(sys.argv[1]).write_text("not ended")
+    sys.exit()
+"""
 
 
 @pytest.mark.parametrize("exit_code", [0, 1])
@@ -42,4 +49,14 @@ def test_script_is_neither_ended_nor_restarted_once_the_servers_have_stopped(tmp
     with start_array_cluster(tmp_path / "run", {"weight": np.zeros(3, np.float32)}, RunSettings(rounds=1)) as cluster:
         config = Config.load(cluster.config.path)
         run_workers(config, "127.0.0.1", [sys.executable, "-c", SCRIPT, str(result_path), str(exit_code)])
+    assert result_path.read_text() == "finished"
+
+
+def test_straggler_is_ended_once_the_run_has_finished_and_no_leader_answers(tmp_path, monkeypatch):
+    result_path = tmp_path / "result"
+    monkeypatch.setattr(leader_probe, "_read_head", lambda *_: None)
+    monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
+    tensors = {"weight": np.zeros(3, np.float32)}
+    with start_array_cluster(tmp_path / "run", tensors, RunSettings(rounds=1, quorum=1), worker_count=2) as cluster:
+        run_workers(cluster.config, "127.0.0.1", [sys.executable, "-c", STRAGGLER + SCRIPT, str(result_path), "0"])
     assert result_path.read_text() == "finished"

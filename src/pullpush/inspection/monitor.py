@@ -109,7 +109,11 @@ class RunMonitor:
         if isinstance(event, RunStatus):
             self.revoked = event.revoked
             if event.state == "failed":
-                self._failed_round = event.head.round if event.head else self.head.round if self.head else 0
+                self._failed_round = (
+                    event.head.round
+                    if event.head
+                    else event.failed_after_round or (self.head.round if self.head else 0)
+                )
                 raise RunFailedError(f"the run failed: {event.reason}")
         if isinstance(event, Record):
             if self.head or event.commit.is_final:

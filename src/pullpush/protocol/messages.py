@@ -271,3 +271,5 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     """Estimated time to the final commit."""
     membership_problem: str | None = None
     """Why the workers, the quorum or the replicas of the cluster file are not in force."""
+    failed_after_round: int | None = None
+    """The last round of a failed run, if the leader could not confirm `head`."""

@@ -55,6 +55,7 @@ class Transport:
         self.config = config
         self.reported_replicas: dict[str, tuple[ServerSpec, ...]] = {}
         """The `unlisted_replicas` of each replica's newest status."""
+        self._has_response = False
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity),
             limit=0,
@@ -76,8 +77,11 @@ class Transport:
         await self._session.close()
 
     async def follow_config(self, *, is_reader: bool = False) -> None:
-        """Reloads the cluster file when it changes, so that workers can be added and servers replaced."""
-        async for config in watch_cluster_file(self.config, is_reader=is_reader):
+        """Reloads the cluster file when it changes, so that workers can be added and servers replaced.
+
+        A reader may predate the run, so it adopts any valid edit until a server has answered it.
+        """
+        async for config in watch_cluster_file(self.config, lambda: self._has_response or not is_reader):
             self.config = config
 
     def get_replicas(self) -> dict[str, ServerSpec]:
@@ -112,6 +116,7 @@ class Transport:
         with _translate_errors(server):
             address = self._get_address(server, path)
             async with self._session.post(**address, data=data, headers=headers, timeout=timeout) as response:
+                self._has_response = True
                 if response.status == 409:
                     raise RefusedError(*msgspec.json.decode(await response.read(), type=tuple[str, str]))
                 if response.status != 200:

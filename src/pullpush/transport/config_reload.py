@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from pullpush.config import Config
 from pullpush.config_error_file import suspend_recording
@@ -14,11 +14,10 @@ _POLL_SECONDS = 2.0
 _logger = logging.getLogger(__name__)
 
 
-async def watch_cluster_file(config: Config, *, is_reader: bool = False) -> AsyncIterator[Config]:
-    """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored.
-
-    A reader takes the fixed settings from round 0, and may predate their last edit, so it gets every valid version.
-    """
+async def watch_cluster_file(
+    config: Config, are_settings_fixed: Callable[[], bool] = lambda: True
+) -> AsyncIterator[Config]:
+    """Yields each later version of `config` that is valid and that the run can adopt. Logs why another is ignored."""
     loaded_version = logged_error = None
     while True:
         await asyncio.sleep(_POLL_SECONDS)
@@ -28,7 +27,7 @@ async def watch_cluster_file(config: Config, *, is_reader: bool = False) -> Asyn
             if version == loaded_version:
                 continue
             with suspend_recording():
-                config = Config.load(config.path) if is_reader else _reload_config(config)
+                config = _reload_config(config) if are_settings_fixed() else Config.load(config.path)
         except (OSError, ConfigError) as error:  # The next poll reads the file again, since a read can fail by itself.
             if str(error) != logged_error:
                 _logger.warning("ignoring the changed cluster file: %s", error)

@@ -104,6 +104,9 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     config_errors: list[WorkerConfigError] = []
     overdue_monitor = OverdueMonitor(config.path, indices)
 
+    def has_finished() -> bool:
+        return any(process.has_final_model() for process in processes.values())
+
     def should_restart(name: str) -> bool:
         try:
             processes[name].check_config_error()
@@ -111,13 +114,20 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             log_event(f"{error}; it is not restarted", "error")
             config_errors.append(error)
             return False
-        has_finished = any(process.has_final_model() for process in processes.values())
-        return not has_finished and is_worker_needed(config.path, indices_by_name[name])
+        return not has_finished() and is_worker_needed(config.path, indices_by_name[name])
 
     def check_deadline() -> None:
-        # A script may work on after the final round, when the servers have stopped.
-        if not any(process.has_final_model() and process.get_exit_code() is None for process in processes.values()):
+        if not has_finished():
             overdue_monitor.poll()
+            return
+        # A script with the final model may work on after the servers have stopped. Any other would wait for them.
+        stragglers = [
+            process
+            for process in processes.values()
+            if process.get_exit_code() is None and not process.has_final_model()
+        ]
+        if stragglers and overdue_monitor.is_leader_gone():
+            stop_processes(stragglers)
 
     state_directory = select_worker_state_directory(config)
     with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
@@ -126,7 +136,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
         _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
     if config_errors:
         raise config_errors[0]
-    if not any(process.has_final_model() for process in processes.values()):
+    if not has_finished():
         with contextlib.suppress(ConfigError):  # An invalid edit, which the run ignores.
             config = Config.load(config.path)
         check_early_exit(config, indices)

@@ -52,6 +52,7 @@ class OverdueMonitor:
         self._cluster_file = cluster_file
         self._indices = indices
         self._checked_at = time.monotonic()
+        self._unanswered_count = 0
         self._has_previous_head = False
         self._previous_head: Commit | None = None
         """From the previous check after the deadline; None if no leader answered it."""
@@ -59,9 +60,8 @@ class OverdueMonitor:
     def poll(self) -> None:
         """Raises OverdueError if two checks after the deadline, OVERDUE_INTERVAL_SECONDS apart, show no commit."""
         is_final = self._previous_head is not None and self._previous_head.is_final
-        if is_final or time.monotonic() < self._checked_at + OVERDUE_INTERVAL_SECONDS:
+        if is_final or not self._begin_check():
             return
-        self._checked_at = time.monotonic()
         with contextlib.suppress(ConfigError, _RevokedError):
             finish_by = Config.load(self._cluster_file).run.finish_by
             if finish_by is None or datetime.now(UTC) < finish_by:
@@ -75,6 +75,20 @@ class OverdueMonitor:
                 )
             self._has_previous_head = True
             self._previous_head = head
+
+    def is_leader_gone(self) -> bool:
+        """Returns whether no leader has answered two checks, OVERDUE_INTERVAL_SECONDS apart."""
+        if self._begin_check():
+            with contextlib.suppress(_RevokedError):
+                self._unanswered_count = 0 if self._read_head_as_any_worker() else self._unanswered_count + 1
+        return self._unanswered_count >= 2
+
+    def _begin_check(self) -> bool:
+        """Returns whether a check is due, and then starts the next interval."""
+        is_due = time.monotonic() >= self._checked_at + OVERDUE_INTERVAL_SECONDS
+        if is_due:
+            self._checked_at = time.monotonic()
+        return is_due
 
     def _read_head_as_any_worker(self) -> Commit | None:
         for index in self._indices[:-1]:

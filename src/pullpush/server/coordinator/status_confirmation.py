@@ -46,4 +46,6 @@ async def read_confirmed_status(leader: Leader) -> RunStatus:
             return leader.get_status()
     elif is_leading is False or view.has_majority():
         raise UnavailableError(f"epoch {term.epoch} has ended")
-    return replace(leader.get_status(), head=None)
+    status = leader.get_status()
+    failed_after_round = status.head.round if status.head and status.state == "failed" else None
+    return replace(status, head=None, failed_after_round=failed_after_round)
