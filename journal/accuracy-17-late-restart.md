@@ -12,6 +12,10 @@ and a digest, so a torn or foreign one is ignored. If they cannot be written, th
 **Rejected, on paper.** Scaling down a restarted worker's first updates, or the outer rate, discards progress in short runs and on IID shards, and
 makes the committed bytes depend on restarts. Repeating a round locally to learn the correction makes the worker miss deadlines.
 
+**Failed attempt.** Relearning a lost correction faster, with a gain of `1 / k` or `2 / k` in the k-th round. On three simulated seeds the worst of the next nine commits
+went from 57, 47 and 57% to 59, 47 and 61%, and to 63, 47 and 61%. The first commit precedes any gain, and the higher one added a later fall to 49% on one seed.
+`1 / k` did not reduce the fall of a warm start either (ACCURACY-12): 8.8 points against 8.6.
+
 **Cost.** 30 ms of CPU per round for a 100 MB model, and 50 MB of disk per worker until the run ends. Nothing is synced.
 
 **Still open.** Workers that resume without their files, on replaced hosts or after a stop under 0.1.0, still relearn the correction. Also, the first round after a stop

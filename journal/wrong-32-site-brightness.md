@@ -80,6 +80,8 @@ skewed and shifted shards, and some restarts. The simulation uses the rule `mean
   that are 30 deviations apart from 85% to 47%. A hundredth left 19% at a mean of 30.
 - Under Adam, a fixed limit of 2.5 or 4 on the committed mean: one class per worker learns means of 9, and fell from 79% to 26%. Judging only the first rounds'
   means fails after a restart. A weight in inverse proportion to the mean, or slower offsets alone, left mid-run commits 20 points below plain BatchNorm.
+- Adding the variance between workers, by pulling each worker's anchor toward a mean square of 1. Over eight skewed or shifted runs the mean accuracy went from 74.8
+  to 74.7, and to 73.0 with a pull six times as strong. Training and evaluation share the committed deviation as their unit, so its size hardly matters.
 - Limiting every layer. The built-in `cnn` learns means of 1.5 and more, and lost 1.3 to 1.7 points.
 
 ## Test

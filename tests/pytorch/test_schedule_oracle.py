@@ -124,6 +124,23 @@ def test_option_that_depends_on_its_previous_value_keeps_the_value_of_the_checkp
     assert get_options(optimizer) == expected
 
 
+def test_replay_does_not_change_a_scheduler_whose_state_dict_is_incomplete():
+    class CountingDecay(schedulers.LRScheduler):
+        count = 0
+
+        def step(self):
+            self.last_epoch += 1
+            self.optimizer.param_groups[0]["lr"] = 0.1 * 0.9**self.count
+            self.count += 1
+
+        def state_dict(self):
+            return {"last_epoch": self.last_epoch}
+
+    optimizer = create_optimizer()
+    Schedule(optimizer, CountingDecay(optimizer), "round", ROUNDS, LOCAL_STEPS).begin_round(1)
+    assert get_options(optimizer)[0] == pytest.approx(0.09)
+
+
 def load_finished_optimizer(learning_rate):
     optimizer = create_optimizer()
     optimizer.param_groups[0].update(lr=learning_rate, initial_lr=0.1)

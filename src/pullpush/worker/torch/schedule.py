@@ -252,6 +252,7 @@ class Schedule:
         """Returns each group's options if all had begun at `initial_value`; nothing if the replay fails."""
         position, counters = self._position, _read_counters(scheduler)
         options = []
+        attributes = [(vars(part), dict(vars(part))) for part in _list_parts(scheduler)]  # A state dict may omit some.
         self._save_round_state(scheduler)
         for group in self._optimizer.param_groups:
             _assign_options(group, dict.fromkeys(_read_options(group), initial_value))
@@ -260,6 +261,9 @@ class Schedule:
             self._advance_scheduler(position)
             if counters <= _read_counters(scheduler):
                 options = [_read_options(group) for group in self._optimizer.param_groups]
+        for current, saved in attributes:
+            current.clear()
+            current.update(saved)
         self._restore_round_state(scheduler)
         return options
 
