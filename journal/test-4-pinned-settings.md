@@ -11,5 +11,6 @@ The checker also could not run with the defaults: it read `drift_gain` from the 
 `tests/faults/test_faults.py` is in every run of the suite. It has 100 local steps, so that the default has a momentum.
 
 **Results.** [fault-testing.md](../docs/fault-testing.md#results) has the long suite's seeds with the defaults. They found
-[HANG-80](hang-80-slow-scrub.md), which does not depend on the settings. With the variable, 16 tests passed: `test_defects.py`,
-`test_filter_state.py` and four of `test_faults.py`. The other fault tests, and the clusters of `start_array_cluster`, were not run with the defaults.
+[HANG-80](hang-80-slow-scrub.md), which does not depend on the settings. The variable now covers `start_array_cluster` too. With it, 538 tests of
+`tests/faults/` and of the files that use that function passed, and two failed. One asserts the pinned outer rate itself
+(`test_run_whose_updates_keep_reversing_is_damped_and_degraded`). The other has a race of its own, [TEST-7](test-7-delivered-before-kill.md).

@@ -19,6 +19,19 @@ def wait_for_pause(cluster, text):
     )
 
 
+def pause_with_three_workers(cluster):
+    """The open round keeps what the killed workers have delivered, so it may have more than three contributions."""
+    cluster.kill(*cluster.get_names("worker")[3:])
+    empty_sites = "; ".join(f"site {site} has 0 of 3 workers connected" for site in "bcd")
+    quorum = cluster.config.quorum
+    reasons = {f"{count} of {quorum} contributions; {empty_sites}" for count in range(3, quorum)}
+    cluster.wait_for_event(
+        StatusRead,
+        lambda status: status.state == "paused" and any(reason in status.reason for reason in reasons),
+        f"the run pauses below its quorum of {quorum}",
+    )
+
+
 def wait_for_record(cluster, client, predicate):
     return cluster.wait_until(lambda: predicate(head := client.get_head()) and head, "a record has the membership")
 
@@ -39,8 +52,7 @@ def test_one_coordinators_file_does_not_lower_the_quorum(tmp_path, change, is_fi
         cluster.start(*set(cluster.processes) - {"coordinator-1", "coordinator-2"})
         cluster.wait_for_rounds(3)
         cluster.wait_until_healthy()
-        cluster.kill(*cluster.get_names("worker")[3:])
-        wait_for_pause(cluster, f"3 of {cluster.config.quorum} contributions")
+        pause_with_three_workers(cluster)
         assert find_violations(cluster.collect_evidence()) == {}
 
 
@@ -59,8 +71,7 @@ def test_run_keeps_its_workers_when_every_servers_file_loses_some(tmp_path):
 def test_lower_quorum_in_the_cluster_file_ends_a_pause(tmp_path):
     with FaultCluster(tmp_path) as cluster, Client(cluster.config.path) as client:
         cluster.start_all()
-        cluster.kill(*cluster.get_names("worker")[3:])
-        wait_for_pause(cluster, "3 of")
+        pause_with_three_workers(cluster)
         cluster.save_cluster_file(replace_quorum(cluster.config.document, 3))
         record = wait_for_record(cluster, client, lambda head: head.quorum == 3)
         assert record.membership.quorum == 3
