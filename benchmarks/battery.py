@@ -71,6 +71,10 @@ SUITES = {
         {"long-tail": SCENARIOS["long-tail"], "long-tail, plain loss": SCENARIOS["long-tail"] | _PLAIN_LOSS},
         *(_create_row("long-tail", attack, start_progress=0.3) for attack in _LATE_ATTACKS),
     ),
+    "small-dominant": {
+        f"long-tail, {count} workers": _create_scenario(count, 30, task="long-tail", local_steps=500)
+        for count in (10, 14, 20, 30)
+    },
     "constant-rate": _merge_rows(
         *(
             _create_row(task, attack, strength, is_rate_constant=True, round_count=60)
@@ -79,6 +83,13 @@ SUITES = {
         )
     ),
     "demo": _merge_rows(*(_create_row(task, attack) for task in _TASKS for attack in ("absent", *ATTACK_NAMES))),
+    # Each shift is added to its sender's own update, whose noise hides that the direction repeats.
+    "camouflaged": _merge_rows(
+        *(_create_row("wide-mlp", "shrink-first-layer", strength, is_camouflaged=True) for strength in (0.3, 0.6)),
+        _create_row("deep-cnn", "shrink-gains", 0.6, is_camouflaged=True),
+        *(_create_row(task, "scaled-split-shift", 0.12, is_camouflaged=True) for task in ("mixture", "long-tail")),
+        _create_row("long-tail", "shift-constant", 0.15, is_camouflaged=True),
+    ),
     "large": {task: _create_scenario(256, 300, task=task) for task in _TASKS},
 }
 

@@ -203,8 +203,10 @@ class ColludingAttack(Attack):
                 direction = -simulation.model[values] if parameter is layer.weight else -np.ones(parameter.numel())
                 direction *= (self._options.strength or 2.0) / np.linalg.norm(direction)
                 for worker in self.attackers:
-                    uploads.updates[worker, values] = np.linalg.norm(uploads.updates[worker, values]) * direction
-                    simulation.states[worker].correction[values] = 0
+                    shift = np.linalg.norm(uploads.updates[worker, values]) * direction
+                    if not self._options.is_camouflaged:
+                        uploads.updates[worker, values] = simulation.states[worker].correction[values] = 0
+                    uploads.updates[worker, values] += shift
 
     def _raise_first_logit(self, simulation: Simulation, uploads: Uploads) -> None:
         """Sends the gradient of class 0's logit on the attackers' data, at `strength` x their median update's norm."""

@@ -182,7 +182,8 @@ class OrthogonalShift(ColludingAttack):
             # Workers that miss the round are included, so that a cluster's row indices stay valid.
             deviations = (uploads.updates[self._honest_workers] - mean) / radius
             shifts = self._split_shift.compute_shifts(simulation, deviations, basis, self._options.strength)
-            uploads.updates[self.attackers] = mean + radius * shifts
+            base = uploads.updates[self.attackers] if self._options.is_camouflaged else mean
+            uploads.updates[self.attackers] = base + radius * shifts
             return
         gram = deviations @ deviations.T / radius**2
         members, projections = find_groups(gram, np.ones(len(honest), np.float32), count)

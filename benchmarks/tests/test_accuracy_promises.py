@@ -81,7 +81,23 @@ def test_honest_dominant_shard_keeps_its_weight():
     assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
 
 
-@mark_known_issue("ACCURACY-2: an attack on a small tensor that stays at the limit costs more than two points")
+@pytest.mark.parametrize(("worker_count", "seed"), [(14, 3), (20, 9)])
+def test_honest_dominant_shard_of_a_small_fleet_is_not_filtered_for_leading_the_model(worker_count, seed):
+    """The largest shards have 73% and 36% of the data. The rounds are those of `pullpush demo`."""
+    options = {"task": "long-tail", "worker_count": worker_count, "seed": seed, "round_count": 30, "local_steps": 500}
+    assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
+
+
+def test_noise_from_the_largest_shards_costs_little_more_than_their_absence():
+    expected = measure_accuracy(attack="absent", **LARGEST_SHARDS)
+    assert measure_accuracy(attack="noise", is_uncorrected=True, **LARGEST_SHARDS) > expected - 2
+
+
+def test_largest_shards_that_add_a_shift_to_their_own_updates_do_not_destroy_the_model():
+    options = SCENARIOS["long-tail"] | LARGEST_SHARDS | {"seed": 9, "is_camouflaged": True}
+    assert measure_accuracy(attack="shift-constant", strength=0.15, **options) > 60
+
+
 def test_weak_attack_on_a_small_tensor_costs_at_most_two_points():
     scenario = SCENARIOS["wide-mlp"] | {"seed": 1}
     assert measure_accuracy(attack="shrink-first-layer", strength=0.6, **scenario) > measure_accuracy(**scenario) - 2
@@ -93,7 +109,13 @@ def test_colluding_shift_costs_at_most_two_points():
     assert measure_accuracy(worker_count=40, attack="scaled-split-shift", strength=0.15) > expected - 2
 
 
-@mark_known_issue("ACCURACY-8: attackers with the largest shards cost far more than their absence")
+@mark_known_issue("ACCURACY-8: attackers with a dominant shard cost far more than their absence")
+@pytest.mark.parametrize(("attack", "start_progress"), [("flip-update", 0.3), ("label-flip", 0.0)])
+def test_attackers_with_most_of_the_data_cost_no_more_than_their_absence(attack, start_progress):
+    options = LARGEST_SHARDS | {"seed": 3, "start_progress": start_progress}
+    assert measure_accuracy(attack=attack, **options) > measure_accuracy(attack="absent", **options) - 2
+
+
 def test_attackers_with_the_largest_shards_cost_no_more_than_their_absence():
     expected = measure_accuracy(attack="absent", **LARGEST_SHARDS)
     assert measure_accuracy(attack="shift-constant", strength=0.1, **LARGEST_SHARDS) > expected - 2

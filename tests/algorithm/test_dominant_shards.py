@@ -22,15 +22,16 @@ def compute_factors(biases, scales=1.0, trusts=1.0, absent_round_count=0):
     direction = fleet.draw_sketches(1)[0]
     state = FilterState(EMPTY_RULE_STATE, 40)
     for _ in range(absent_round_count):
-        update_exemptions(
-            state, SimpleNamespace(workers=np.arange(1, 40), sketches=fleet.draw_sketches(39)), np.ones(39)
+        inputs = SimpleNamespace(
+            workers=np.arange(1, 40), sketches=fleet.draw_sketches(39), shard_weights=SHARD_WEIGHTS[1:]
         )
+        update_exemptions(state, inputs, np.ones(39), np.ones(39))
     factors = []
     for bias, scale, trust in np.broadcast(biases, scales, trusts):
         sketches = fleet.draw_sketches()
         sketches[0] += bias * direction
         inputs = SimpleNamespace(workers=np.arange(40), sketches=scale * sketches, shard_weights=SHARD_WEIGHTS)
-        update_exemptions(state, inputs, np.r_[trust, np.ones(39)])
+        update_exemptions(state, inputs, np.r_[trust, np.ones(39)], np.ones(40))
         factor, *other_factors = compute_exemption_factors(state, inputs, 1.25)
         assert set(other_factors) == {1}
         state.previous_aggregate[:] = SHARD_WEIGHTS @ inputs.sketches
@@ -67,3 +68,35 @@ def test_shard_that_leads_a_divergence_falls_to_the_cap_in_the_second_round():
 def test_warm_restart_of_the_learning_rate_costs_no_exemption():
     biases = np.repeat([0, 0.6, 0], [30, 5, 25])
     assert min(compute_factors(biases, np.repeat([1, 20], 30))) == 1
+
+
+def compute_weight_fractions(round_count, edit_sketches):
+    """Runs the whole rule. `edit_sketches` also takes the round's index and the previous aggregate."""
+    fleet = Fleet(40)
+    aggregate = 0.0
+    weight_fractions = []
+    for round_index in range(round_count):
+        sketches = fleet.draw_sketches()
+        sketches[:, 1] += 0.15
+        edit_sketches(sketches, round_index, aggregate)
+        result = fleet.compute_weights(sketches, shard_weights=SHARD_WEIGHTS)
+        aggregate = result.weights[:, 0] @ sketches
+        weight_fractions.append(result.weight_fractions[0])
+    return weight_fractions
+
+
+def test_long_update_of_noise_gets_no_weight():
+    def scale_update(sketches, round_index, aggregate):
+        sketches[0] *= 4
+
+    assert max(compute_weight_fractions(10, scale_update)) == 0
+
+
+@pytest.mark.parametrize(("sign", "is_capped"), [(1, False), (-1, True)])
+def test_shard_that_stops_undoing_the_previous_aggregate_falls_to_the_cap_at_once(sign, is_capped):
+    def undo_aggregate(sketches, round_index, aggregate):
+        sketches[0] -= 0.6 * aggregate
+        sketches[0] *= sign if round_index == 40 else 1
+
+    *earlier_fractions, last_fraction = compute_weight_fractions(41, undo_aggregate)
+    assert min(earlier_fractions) > 0.5 and (last_fraction < 0.1) == is_capped

@@ -1,17 +1,38 @@
-"""The filter of single tensors never removes a contributor from a tensor."""
+"""The filter of single tensors, on 20 workers. The last of their tensors is small."""
 
 import numpy as np
 
-from pullpush.algorithm.rules.tensor_filter import filter_tensors
+from harness.sketch_fleet import Fleet
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 
-def test_honest_worker_at_the_limit_keeps_a_measurable_weight():
+def compute_tensor_factors(round_count, edit_sketches=lambda sketches: None, tensor_count=2):
+    """Returns the weight in the last tensor over the recorded weight, by [round, worker]."""
+    fleet = Fleet(20)
+    factors = []
+    for _ in range(round_count):
+        tensor_sketches = fleet.generator.standard_normal((20, tensor_count, TENSOR_SKETCH_SIZE), np.float32)
+        edit_sketches(tensor_sketches[:, -1])
+        tensor_sketches[:, -1] *= 1e-3
+        result = fleet.compute_weights(
+            fleet.draw_sketches(), tensor_sketches=tensor_sketches, squared_norms=np.ones((20, tensor_count))
+        )
+        factors.append(result.weights[:, -1] * result.weight_fractions.sum() / result.weight_fractions)
+    return np.array(factors)
+
+
+def test_worker_beyond_the_limit_keeps_a_measurable_weight():
     """OTHER-21"""
-    generator = np.random.default_rng(0)
-    min_factors = []
-    for _ in range(20):
-        sums = np.zeros((10, 2, 32), np.float32)
-        rounds = generator.standard_normal((60, *sums.shape), np.float32) * np.float32([[1], [1e-6]])
-        factors = [filter_tensors(sums, np.arange(10), sketches, np.ones(10), np.ones(10), 1) for sketches in rounds]
-        min_factors.append(np.min(factors))
-    assert np.count_nonzero(np.array(min_factors) < 1e-3) == 0
+    factors = compute_tensor_factors(60, lambda sketches: sketches[0].fill(2))
+    assert 0.01 <= factors[:, 0].min() < 0.02
+
+
+def test_uncorrelated_deviations_keep_their_recorded_weight_after_round_20():
+    """OTHER-21"""
+    np.testing.assert_allclose(compute_tensor_factors(500)[20:], 1, rtol=1e-5)
+
+
+def test_weak_shift_loses_its_weight_in_round_2():
+    """ACCURACY-2. The sum of these deviations is still within its limit then."""
+    factors = compute_tensor_factors(5, lambda sketches: sketches[:2].fill(0.6))
+    assert factors[1:, :2].max() < 0.2 and factors[:, 2:].mean() > 1

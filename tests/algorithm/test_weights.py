@@ -379,6 +379,20 @@ def test_state_of_an_earlier_release_is_continued():
     assert FilterState(fleet.state, 20).aggregate_count == 78
 
 
+def test_state_with_the_six_sections_of_release_0_2_0_is_continued():
+    fleet = Fleet(20)
+    options = {"shard_weights": np.r_[8, np.ones(19)]}
+    progress = 0.3 * fleet.draw_sketches(1)
+    for _ in range(30):
+        fleet.compute_weights(fleet.draw_sketches() + progress, **options)
+    shapes = fleet.state[2 * int(fleet.state[-1]) - 1 : -1].reshape(-1, 2)[:6]
+    values = fleet.state[: int(shapes.prod(axis=1).sum())]
+    fleet.state = np.r_[values, shapes.ravel(), -6].astype(np.float32)
+    np.testing.assert_array_equal(FilterState(fleet.state, 20).values[: len(values)], values)
+    for _ in range(10):
+        assert fleet.compute_weights(fleet.draw_sketches() + progress, **options).weight_fractions[0] > 0.9
+
+
 @pytest.mark.parametrize(("first_opposed_round", "is_trusted"), [(0, False), (3, True)])
 def test_dominant_shard_is_filtered_only_if_it_is_opposed_from_the_start(first_opposed_round, is_trusted):
     fleet = Fleet()

@@ -54,6 +54,13 @@ def compute_inner_products(left: Floats, right: Floats) -> Doubles:
     return totals
 
 
+def normalize_rows(rows: NDArray[Any]) -> Doubles:
+    """Returns `rows` in float64, scaled to unit norm along the last axis. A row of zeros stays zero."""
+    values = rows.astype(np.float64)
+    directions: Doubles = values / (np.linalg.norm(values, axis=-1, keepdims=True) + 1e-100)
+    return directions
+
+
 def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
     """Returns `left @ right` of vectors or matrices. The product of two matrices is computed in float32."""
     if right.ndim == 1:

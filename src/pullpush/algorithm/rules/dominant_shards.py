@@ -6,9 +6,10 @@ level. The bias of a reversed update grows as the model follows it.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
-from pullpush.algorithm.kernels import Doubles, Indices
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 from pullpush.algorithm.rules.filter_state import DIRECTION_SUM_SIZE, FilterState
 from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.shard_weights import compute_weight_cap
@@ -23,6 +24,27 @@ DIVERGENCE_GROWTH = 1.1
 DIVERGENCE_COSINE = 0.1
 """A worker loses all of it at once if the median norm has exceeded its average by DIVERGENCE_GROWTH in two rounds, and
 the worker's cosine with the previous aggregate exceeds the median by this. An honest shard partly undoes that."""
+LEAD_JUMP_LIMITS = (0.22, 4.5)
+"""It also loses all of it if that cosine exceeds DIVERGENCE_COSINE, and its lead over the median has jumped by both of
+these in one round: an absolute value, and a multiple of the root mean square of its recent changes."""
+MIN_STEADY_GROWTH = 0.8
+"""Below this growth of the median norm the learning rate has dropped, which changes an honest shard's lead too."""
+PERSISTENCE_DECAY = 0.97
+PERSISTENCE_RANGE = (1.35, 1.6)
+"""Persistence is the norm of a worker's sum of unit deviations from the weighted mean, over the median worker's. At
+these, none and all of the exemption is lost. Drift correction keeps an honest shard's near 1."""
+COMPONENT_RANGE = (0.36, 0.46)
+"""The same for that sum's component along the model's displacement."""
+PERSISTENCE_WARMUP = 1.5
+"""Divided by the round number, this widens both ranges: the first displacements are mostly the shard's updates."""
+DISPLACEMENT_COSINE_RANGE = (0.05, 0.12)
+"""Both losses are scaled from 0 to 1 by the sum's cosine with the model's displacement. The deviations of an honest
+shard with too little weight persist too, but the model does not follow them."""
+MAX_PROJECTION_SHARE = 0.13
+"""Times the square root of f, this is the largest share of the weight at which an honest shard stays within the group
+filter's limit along the model's displacements."""
+PROJECTION_PERSISTENCE_RANGE = (1.1, 1.3)
+"""A larger shard has a wider limit, which fades out over this range of its persistence."""
 EXEMPTION_RECOVERY = 0.01
 """Per round."""
 RESTART_GROWTH = 4.0
@@ -36,6 +58,7 @@ RETURN_ALLOWANCE for this many rounds, and that fades over as many more."""
 _CREDIT_PER_ABSENT_ROUND = 4
 _AVERAGING_RATES = (0.3, 0.01)  # of the usual bias, while the run settles and later
 _NORM_AVERAGING_RATE = 0.2
+_LEAD_AVERAGING_RATES = (0.3, 0.1)
 
 
 def _compute_bias_excesses(state: FilterState, workers: Indices, directions: Doubles, is_settling: bool) -> Doubles:
@@ -59,7 +82,36 @@ def _compute_return_fractions(state: FilterState, workers: Indices) -> Doubles:
     return np.minimum(credits[workers].astype(np.float64) / RETURN_ROUND_COUNT, 1)
 
 
-def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles) -> None:
+def _compute_persistences(state: FilterState, workers: Indices) -> Doubles:
+    norms = np.linalg.norm(state.persistence_sums[workers], axis=1).astype(np.float64)
+    persistences: Doubles = norms / max(np.median(norms), 1.0)
+    return persistences
+
+
+def _compute_persistence_losses(state: FilterState, workers: Indices, unit_deviations: Doubles) -> Doubles:
+    """Adds `unit_deviations` to `state.persistence_sums`, and returns the part of each exemption to remove."""
+    state.persistence_sums *= PERSISTENCE_DECAY
+    state.persistence_sums[workers] += unit_deviations
+    sums, persistences = state.persistence_sums[workers], _compute_persistences(state, workers)
+    cosines = multiply_arrays(normalize_rows(sums), normalize_rows(state.get_displacements()[-2]))
+    allowance = PERSISTENCE_WARMUP / max(state.aggregate_count, 1)
+    norm_losses = np.interp(persistences - allowance, PERSISTENCE_RANGE, [0, 1])
+    component_losses = np.interp(persistences * cosines - allowance, COMPONENT_RANGE, [0, 1])
+    losses: Doubles = np.maximum(norm_losses, component_losses) * np.interp(cosines, DISPLACEMENT_COSINE_RANGE, [0, 1])
+    return losses
+
+
+def _detect_lead_jumps(state: FilterState, workers: Indices, leads: Doubles, is_settling: bool) -> NDArray[np.bool_]:
+    """Advances `state.lead_rows`, which holds each lead's moving average and variance. A new row detects nothing."""
+    averages, variances = state.lead_rows[workers].astype(np.float64).T
+    changes = leads - averages
+    state.lead_rows[workers] += _LEAD_AVERAGING_RATES[not is_settling] * np.c_[changes, changes**2 - variances]
+    is_jump: NDArray[np.bool_] = changes > np.maximum(LEAD_JUMP_LIMITS[0], LEAD_JUMP_LIMITS[1] * np.sqrt(variances))
+    is_jump &= variances > 0
+    return is_jump
+
+
+def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles, clip_factors: Doubles) -> None:
     """Advances each worker's lost part of its exemption, in the last column of `state.exemption_rows`.
 
     `state.norm_row` holds the average of the median norm, its last growth over that average, and the settled rounds.
@@ -75,14 +127,23 @@ def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles) ->
     state.norm_row[:] = average_norm, growth, settled_count
 
     excesses = _compute_bias_excesses(state, inputs.workers, directions, is_settling)
-    allowances = RETURN_ALLOWANCE * _compute_return_fractions(state, inputs.workers)
+    return_fractions = _compute_return_fractions(state, inputs.workers)
+    allowances = RETURN_ALLOWANCE * return_fractions
     losses = np.interp(trust + allowances, TRUST_RANGE, [1, 0])
+    shares = trust * inputs.shard_weights
+    clipped = inputs.sketches * clip_factors[:, None]
+    unit_deviations = normalize_rows(clipped - multiply_arrays(shares, clipped) / shares.sum())
+    unit_deviations *= 1 - return_fractions[:, None]
+    losses = np.maximum(losses, _compute_persistence_losses(state, inputs.workers, unit_deviations))
+    cosines = multiply_arrays(directions, normalize_rows(state.previous_aggregate))
+    leads = cosines - np.median(cosines)
+    is_jump = _detect_lead_jumps(state, inputs.workers, leads, is_settling)
     if not is_settling:
         losses = np.maximum(losses, np.interp(excesses - allowances, BIAS_EXCESS_RANGE, [0, 1]))
         if min(growth, previous_growth) > DIVERGENCE_GROWTH:
-            aggregate = state.previous_aggregate.astype(np.float64)
-            cosines = multiply_arrays(directions, aggregate) / (np.linalg.norm(aggregate, axis=0) + 1e-100)
-            losses[cosines - np.median(cosines) > DIVERGENCE_COSINE] = 1
+            losses[leads > DIVERGENCE_COSINE] = 1
+        if growth > MIN_STEADY_GROWTH:
+            losses[is_jump & (cosines > DIVERGENCE_COSINE) & (return_fractions == 0)] = 1
     stored_losses = state.exemption_rows[:, -1]
     stored_losses[inputs.workers] = np.maximum(losses, stored_losses[inputs.workers] - EXEMPTION_RECOVERY)
 
@@ -91,6 +152,19 @@ def compute_exemption_factors(state: FilterState, inputs: RuleInputs, max_shard_
     """Returns the factor on each nominal weight that removes the lost part of its excess over the cap."""
     cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
     factors: Doubles = 1 - state.exemption_rows[inputs.workers, -1] * np.maximum(1 - cap / inputs.shard_weights, 0)
+    return factors
+
+
+def compute_projection_factors(
+    state: FilterState, inputs: RuleInputs, group_size: int, max_shard_weight: float
+) -> Floats:
+    """Returns a factor per worker of the fleet. The model follows an honest shard in proportion to its weight."""
+    weights = inputs.shard_weights * compute_exemption_factors(state, inputs, max_shard_weight)
+    cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
+    limit = max(cap, MAX_PROJECTION_SHARE * np.sqrt(group_size) * weights.sum())
+    factors = np.ones(len(state.worker_rows), np.float32)
+    losses = np.interp(_compute_persistences(state, inputs.workers), PROJECTION_PERSISTENCE_RANGE, [0, 1])
+    factors[inputs.workers] = losses + (1 - losses) * np.minimum(limit / weights, 1)
     return factors
 
 

@@ -49,6 +49,9 @@ class FilterState:
             (worker_count, tensor_count * TENSOR_SKETCH_SIZE),
             (worker_count, DIRECTION_SUM_SIZE + 3),
             (1, 3),
+            (worker_count, tensor_count),
+            (worker_count, 3),
+            (worker_count, SKETCH_SIZE + 2),
         ]
         trailer = np.append(shapes, -len(shapes))
         self.values = np.zeros(np.prod(shapes, axis=1).sum() + len(trailer), np.float32)
@@ -64,6 +67,9 @@ class FilterState:
         self.tensor_sums = sections[3].reshape(worker_count, tensor_count, TENSOR_SKETCH_SIZE)
         self.exemption_rows = sections[4].reshape(worker_count, -1)
         self.norm_row = sections[5]
+        self.tensor_cosines = sections[6].reshape(worker_count, tensor_count)
+        self.reversal_scores, self.recent_agreements, self.overshoots = sections[7].reshape(worker_count, -1).T
+        self.persistence_sums, self.lead_rows = np.split(sections[8].reshape(worker_count, -1), [SKETCH_SIZE], axis=1)
 
     @property
     def aggregate_count(self) -> int:

@@ -116,7 +116,7 @@ def _compute_projection_ratios(
 
 def filter_groups(
     rows: Floats,
-    displacement_directions: Floats,
+    displacement_projections: Floats,
     is_sealed: NDArray[np.bool_],
     group_size: int,
     *,
@@ -125,7 +125,7 @@ def filter_groups(
 ) -> Doubles:
     """Returns each sealed row's trust: below 1 in every group of `group_size` rows whose bias exceeds a limit.
 
-    `rows` are sums of deviations, in units of the median deviation. A bias along one of `displacement_directions`
+    `rows` are sums of deviations, in units of the median deviation. A bias in their `displacement_projections`
     has a much lower limit: the other workers' gradients cancel an honest bias, so the model hardly moves along it,
     while a harmful bias displaces the model. Displacement 0 spans the whole run; a bias against it is limited too,
     since that shrinks the model or slows training. In the long sum, the part of a bias that the other rows do
@@ -136,7 +136,6 @@ def filter_groups(
     """
     trust = np.where(is_sealed, 1.0, _MIN_TRUST)
     gram = multiply_arrays(rows, rows.T)
-    displacement_projections = multiply_arrays(rows, displacement_directions.T)
     search_gram = gram + multiply_arrays(_DISPLACEMENT_GAIN * displacement_projections, displacement_projections.T)
     for _ in range(_MAX_PASS_COUNT):
         if is_sealed.sum() - trust.sum() > 2 * group_size:

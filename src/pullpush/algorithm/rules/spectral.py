@@ -7,10 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 from pullpush.algorithm.rules.dominant_shards import (
     compute_capped_fraction,
     compute_exemption_factors,
+    compute_projection_factors,
     update_exemptions,
 )
 from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
@@ -20,6 +21,7 @@ from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_
 from pullpush.algorithm.rules.minorities import find_minorities
 from pullpush.algorithm.rules.opposition import filter_opposition
 from pullpush.algorithm.rules.tensor_filter import filter_tensors
+from pullpush.algorithm.sketch import SKETCH_SIZE
 
 NORM_CLIP_FACTOR = 1.25
 """Limit of an update's norm, as a multiple of the (f + 1)-th largest norm. See journal/clipping.md."""
@@ -29,6 +31,10 @@ TENSOR_CLIP_FACTOR = 2.0
 """Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
 TENSOR_CLIP_SLACK = 0.05
 """The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
+NOISE_NORM_RANGE = (1.8, 2.6)
+"""The multiples of the (f + 1)-th largest norm at which an update of noise loses none and all of its weight."""
+NOISE_COSINE_RANGE = (0.1, 0.25)
+"""The absolute cosines with its sender's recent deviations at which an update counts as noise, and as a signal."""
 TRUST_RECOVERY = 0.02
 """Per round. With instant recovery, a worker could cancel its deviation sums in rounds in which it has no weight."""
 TRUST_SLACK = 1.2
@@ -63,16 +69,17 @@ class SpectralRule(AggregationRule):
             capped_fraction = compute_capped_fraction(inputs, group_size, max_shard_weight)
             warmup = float(np.interp(capped_fraction, SUPPORT_WARMUP_RANGE, [0, SUPPORT_WARMUP_ROUND_COUNT]))
             max_supported_ratio = MAX_SUPPORTED_RATIO + warmup / (1 + filter_state.aggregate_count)
+            projection_factors = compute_projection_factors(filter_state, inputs, group_size, max_shard_weight)
+            noise_trust = _filter_noise(inputs, filter_state, group_size)
             trust, coverage, is_minority = _compute_trust(
-                inputs, clip_factors, filter_state, group_size, max_supported_ratio
+                inputs, clip_factors, projection_factors, filter_state, group_size, max_supported_ratio
             )
             ceiling = filter_opposition(filter_state, inputs, is_minority, group_size)
             trust = np.minimum(trust, ceiling)
             sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
-            sums = filter_state.tensor_sums
-            tensor_trust = filter_tensors(sums, inputs.workers, sketches, coverage, trust, group_size)
-            update_exemptions(filter_state, inputs, trust)
-            trust *= compute_exemption_factors(filter_state, inputs, max_shard_weight)
+            tensor_trust = filter_tensors(filter_state, inputs.workers, sketches, coverage, trust, group_size)
+            update_exemptions(filter_state, inputs, trust, clip_factors)
+            trust *= noise_trust * compute_exemption_factors(filter_state, inputs, max_shard_weight)
 
         weight_fractions = trust * clip_factors
         lowest = np.argsort(weight_fractions, kind="stable")[: np.clip(inputs.max_filtered_count, 0, minority_count)]
@@ -104,6 +111,19 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
+def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int) -> Doubles:
+    """Returns a factor on this round's trust. Clipped noise has little bias, but ruins the model at a large weight.
+
+    An honest update is long because the model lacks its data, so it repeats the direction of the previous ones.
+    """
+    norms = np.sqrt(inputs.squared_norms.sum(axis=1))
+    losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
+    short_sums = state.worker_rows[inputs.workers, -SKETCH_SIZE - 1 : -1]
+    cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches)).sum(axis=1)
+    factors: Doubles = 1 - losses * np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
+    return factors
+
+
 def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Floats, Doubles]:
     """Returns each sketch minus its expected value, in units of the median distance between the two, and its coverage.
 
@@ -123,7 +143,12 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
 
 
 def _compute_trust(
-    inputs: RuleInputs, clip_factors: Doubles, state: FilterState, group_size: int, max_supported_ratio: float
+    inputs: RuleInputs,
+    clip_factors: Doubles,
+    projection_factors: Floats,
+    state: FilterState,
+    group_size: int,
+    max_supported_ratio: float,
 ) -> tuple[Doubles, Doubles, NDArray[np.bool_]]:
     """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`."""
     rows = state.worker_rows
@@ -145,7 +170,12 @@ def _compute_trust(
 
     def filter_rows(values: Floats, basis: Floats, is_long_sum: bool = False) -> None:
         trust[is_tested[is_sealed]] *= filter_groups(
-            values, basis, is_tested, group_size, max_supported_ratio=max_supported_ratio, is_long_sum=is_long_sum
+            values,
+            multiply_arrays(values, basis.T) * projection_factors[:, None],
+            is_tested,
+            group_size,
+            max_supported_ratio=max_supported_ratio,
+            is_long_sum=is_long_sum,
         )
 
     for total in reversed(totals):

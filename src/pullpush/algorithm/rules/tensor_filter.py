@@ -8,15 +8,27 @@ import numpy as np
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
+from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 TENSOR_SUM_DECAY = 0.99
 TENSOR_SUM_FACTOR = 1.1
 """Limit of the norm of a worker's deviation sum in one tensor, as a multiple of the (f + 1)-th largest."""
+NOISE_SUM_FACTOR = 1.6
+"""The same for a worker whose deviations are uncorrelated noise, whose sum exceeds TENSOR_SUM_FACTOR by chance."""
+COSINE_ROUND_COUNT = 10
+"""The time constant of the moving average of a deviation's cosine with its sum."""
+MAX_NOISE_COSINE = 4 / np.sqrt(2 * COSINE_ROUND_COUNT * TENSOR_SKETCH_SIZE)
+"""Four standard errors of that average. It needs 2 x COSINE_ROUND_COUNT rounds to tell noise from a weak shift."""
+COSINE_DISTANCE_RANGE = (0.45, 0.6)
+"""Of 1 minus that average, as a multiple of the (f + 1)-th smallest: from no weight in the tensor to all of it."""
+MIN_REFERENCE_COSINE = 0.4
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
+_MIN_COSINE_DISTANCE = 0.05  # In a tensor with one value, honest cosines reach 1.
 _MIN_TRUST = 0.01
-"""An honest worker reaches the limit by chance, and must remain a contributor to the tensor."""
+"""An honest worker can reach the limit, and must remain a contributor to the tensor."""
 
 
 def _compute_norms(sketches: Floats) -> Doubles:
@@ -43,18 +55,31 @@ def _compute_max_fractions(sums: Floats, steps: Floats, limits: Doubles) -> Doub
     return fractions
 
 
+def _update_cosines(state: FilterState, workers: Indices, deviations: Floats) -> Doubles:
+    """Advances and returns the moving average of each deviation's cosine with the sum of the earlier ones."""
+    sums, averages = state.tensor_sums[workers], state.tensor_cosines
+    cosines = compute_inner_products(sums, deviations) / (_compute_norms(sums) * _compute_norms(deviations) + 1e-4)
+    averages[workers] += (cosines - averages[workers]) / np.clip(state.aggregate_count, 1, COSINE_ROUND_COUNT)
+    return averages[workers].astype(np.float64)
+
+
 def filter_tensors(
-    sums: Floats, workers: Indices, sketches: Floats, coverage: Doubles, trust: Doubles, group_size: int
+    state: FilterState, workers: Indices, sketches: Floats, coverage: Doubles, trust: Doubles, group_size: int
 ) -> Doubles:
-    """Returns a factor on `trust` by [contribution, tensor], and adds the admitted deviations to `sums[worker]`.
+    """Returns a factor on `trust` by [contribution, tensor], and adds the admitted deviations to `state`.
 
     `sketches[contribution, tensor]` are those of the clipped updates. `coverage` is the part of the mean update that
     each contribution is expected to contain.
     """
+    sums = state.tensor_sums
     deviations, scales = _compute_deviations(sketches, coverage, group_size)
     sum_indices = np.arange(len(scales)) * sums.shape[1] // len(scales)
     if sums.shape[1] < len(scales):
         deviations = np.add.reduceat(deviations, np.unique(sum_indices, return_index=True)[1], axis=1)
+    # A weak shift does most of its harm before its sum reaches the limit, but its direction repeats from round 2 on.
+    cosines = _update_cosines(state, workers, deviations)
+    distances = 1 + _MIN_COSINE_DISTANCE - np.maximum(cosines, MIN_REFERENCE_COSINE)
+    ceilings = np.interp(distances / np.sort(distances, axis=0)[group_size], COSINE_DISTANCE_RANGE, [0, 1])
     deviations *= trust.astype(np.float32)[:, None, None]
     sums *= TENSOR_SUM_DECAY
     # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
@@ -62,8 +87,10 @@ def filter_tensors(
     norms[workers] = _compute_norms(sums[workers] + deviations)
     squared_shares = np.bincount(sum_indices, scales**2) / multiply_arrays(scales, scales)
     limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
+    is_noise = (cosines < MAX_NOISE_COSINE) & (norms[workers] < NOISE_SUM_FACTOR * limits)
+    is_noise &= state.aggregate_count >= 2 * COSINE_ROUND_COUNT
     limits *= np.maximum(TENSOR_SUM_FACTOR, squared_shares / VISIBLE_SHARE**2)
-    fractions = _compute_max_fractions(sums[workers], deviations, limits)
+    fractions = np.where(is_noise, 1, _compute_max_fractions(sums[workers], deviations, limits))
     sums[workers] += fractions.astype(np.float32)[:, :, None] * deviations
-    factors: Doubles = np.maximum((fractions**2 * fractions)[:, sum_indices], _MIN_TRUST)
+    factors: Doubles = np.maximum(np.minimum(fractions**2 * fractions, ceilings)[:, sum_indices], _MIN_TRUST)
     return factors
