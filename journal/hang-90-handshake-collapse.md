@@ -8,10 +8,11 @@ the retry opened them again, so no attempt made progress.
 
 **Fix.** A replica fetches at most 16 slices from one aggregator at a time. The same reproduction then commits.
 
-**Open.** The leader still opens a connection for each slice's order, and that collapses in the same way beside two or more busy
-loops. A window there delays jobs that workers and peers expect within 3 s, so it was not tried. This is the overload of
-[HANG-20](hang-20-descriptors.md).
+The leader's orders and the exchanges between aggregators had a connection for each slice too, and collapsed beside more busy loops. The leader now sends an aggregator at most
+15 requests, each with several plans, so every job still exists at once. The jobs of one request exchange their sums in slice order over one connection. With 256 slices and five busy
+loops on one core, release 0.2.0 committed nothing in 75 s, and this code commits eight rounds.
 
-**Cost.** None up to 16 slices for each aggregator, which is about 130 million parameters. Larger models were not measured.
+**Cost.** None up to 15 slices for each aggregator, which is about 120 million parameters. Beyond that, `/reduce` carries a list, which release 0.2.0 cannot read. Such models were not
+measured on real links.
 
-**Test.** `tests/server/test_many_slices.py` counts the connections, since the stall itself needs starved cores. Its case for the leader is expected to fail.
+**Test.** `tests/server/test_many_slices.py` counts the connections, since the stall itself needs starved cores.

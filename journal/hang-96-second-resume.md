@@ -12,6 +12,9 @@ dropped generation to the commit log. No replica knew that generation, so all wa
 - A decision can still be dropped [for a good reason](loss-25-overtaken-resume-and-empty-disk.md). Each replica therefore stores the generations that it dropped, and a leader steps down once a majority has dropped its own.
 - The log's head is ignored if it is in such a generation, every replica answers, and none has that decision or a round after it. Nobody has seen that round, and no replica would store it.
 
+**A related lead.** Beside a host that drops all packets, the first commit after `resume` takes 45 s. That is no stall: etcd's members need 16 s to found a cluster and 22 s to join
+it, and the leader 6 s to register it, because each step waits for the silent host's timeout several times.
+
 **Cost.** One optional field in `decisions` and in a replica's status. Earlier releases ignore it.
 
 **Tests.** `test_rounds_that_an_earlier_resume_gave_up_do_not_overtake_a_later_one`, and `tests/server/test_dropped_resume.py`.

@@ -11,16 +11,7 @@ from pullpush.config import RunSettings
 SLICE_COUNT = 64
 
 
-@pytest.mark.parametrize(
-    "role",
-    [
-        "replica",
-        pytest.param(
-            "coordinator",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="HANG-90: the leader sends all orders at once"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("role", ["replica", "coordinator", "aggregator"])
 def test_many_slices_share_few_connections(tmp_path, monkeypatch, role):
     """HANG-90"""
     (tmp_path / "sitecustomize.py").write_text(
@@ -29,7 +20,9 @@ def test_many_slices_share_few_connections(tmp_path, monkeypatch, role):
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     tensors = {"weight": np.zeros(1024 * SLICE_COUNT, np.float32)}
-    with start_array_cluster(tmp_path / "run", tensors, RunSettings(rounds=1, local_steps=1)) as cluster:
+    run = RunSettings(rounds=1, local_steps=1, quorum=1)
+    site_count = 2 if role == "aggregator" else 1
+    with start_array_cluster(tmp_path / "run", tensors, run, worker_count=site_count, site_count=site_count) as cluster:
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round():
                 worker.finish_round(1, 1.0)

@@ -77,7 +77,7 @@ INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)
-REDUCE = MessageRoute[ReducePlan, dict[str, float]]("reduce", _COORDINATOR)
+REDUCE = MessageRoute[ReducePlan | list[ReducePlan], dict[str, float]]("reduce", _COORDINATOR)
 EXCHANGE = Route("exchange", _AGGREGATOR)
 CONTRIBUTE = Route("contribute", _WORKER)
 CANDIDATE = Route("candidate", ("worker", "replica"))

@@ -7,7 +7,7 @@ import secrets
 import msgspec
 from aiohttp import WSMsgType, web
 
-from pullpush.concurrency import race, start_task
+from pullpush.concurrency import gather_all, race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
@@ -125,9 +125,19 @@ class Aggregator(Service):
             if worker not in self._state.revoked:
                 budget.grant_round()
 
-    async def _handle_reduce(self, call: Call, plan: ReducePlan) -> dict[str, float]:
+    async def _handle_reduce(self, call: Call, plans: ReducePlan | list[ReducePlan]) -> dict[str, float]:
+        """Returns the seconds after which each source's last site sum had arrived."""
+        plans = plans if isinstance(plans, list) else [plans]
+        await self._state.wait_for_order(lambda: all(self._state.is_committed(plan.round - 1) for plan in plans))
+        # Exchanges take the lock in slice order, so the lowest unfinished slice runs everywhere and nothing deadlocks.
+        exchange_lock = asyncio.Lock()
+        jobs = [self._start_job(plan, exchange_lock) for plan in plans]
+        await gather_all(job.wait_for_aggregate() for job in jobs)
+        sources = {source for job in jobs for source in job.arrival_seconds}
+        return {source: max(job.arrival_seconds.get(source, 0.0) for job in jobs) for source in sources}
+
+    def _start_job(self, plan: ReducePlan, exchange_lock: asyncio.Lock) -> SliceJob:
         state = self._state
-        await state.wait_for_order(lambda: state.is_committed(plan.round - 1))
         if state.uploads is None:
             raise UnavailableError("no leader has opened a round yet")
         payloads = state.uploads.get_payloads(plan.round, plan.tokens)
@@ -140,11 +150,10 @@ class Aggregator(Service):
         # Memory peaks now. A worker that still needs the previous round gets it through the cache.
         state.cancel_jobs([key for key in state.jobs if key.round < plan.round])
         reduction = create_reduction(self.config.algorithm, state.uploads.slicing, plan, payloads)
-        job = SliceJob(self.name, self.transport, reduction)
+        job = SliceJob(self.name, self.transport, reduction, exchange_lock)
         state.jobs[JobKey(plan.round, plan.attempt, plan.slice_index)] = job
         state.changed.notify()
-        await job.wait_for_aggregate()
-        return job.arrival_seconds
+        return job
 
     async def _handle_exchange(self, call: Call) -> web.StreamResponse:
         """Takes another aggregator's site sum, if it has one, and meanwhile answers with the aggregate."""

@@ -22,7 +22,11 @@ _sum_executor = ThreadPoolExecutor(2)  # Apart from the default one, so that com
 class SliceJob:
     """Starts at once. Each segment of the aggregate can be read as soon as it exists."""
 
-    def __init__(self, name: str, transport: Transport, reduction: Reduction) -> None:
+    def __init__(
+        self, name: str, transport: Transport, reduction: Reduction, exchange_lock: asyncio.Lock | None = None
+    ) -> None:
+        self._exchange_lock = exchange_lock or asyncio.Lock()
+        """Held during the request to the owner, so jobs that share it share one connection."""
         self._name = name
         self._transport = transport
         self._reduction = reduction
@@ -113,7 +117,7 @@ class SliceJob:
         plan = self._plan
         body = Stream(self._reduction.site_sum_size, self._compute_site_sum())
         path = routes.EXCHANGE.get_path(plan.round, plan.attempt, plan.slice_index)
-        async with self._transport.request(plan.owner, path, body) as response:
+        async with self._exchange_lock, self._transport.request(plan.owner, path, body) as response:
             segments = _allocate_segments(self._reduction.segment_sizes)
             await self._append_segments(read_pieces(response.content, segments))
 

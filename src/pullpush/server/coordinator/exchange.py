@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 
 import msgspec
@@ -19,6 +19,8 @@ from pullpush.transport.client import Transport
 from pullpush.transport.streams import Stream
 
 REDUCE_IDLE_SECONDS = 60.0
+MAX_REQUEST_COUNT = 15
+"""Per aggregator. With a connection per slice, the handshakes can outlast their timeout at every retry."""
 EXCHANGE_SLACK_SECONDS = 2.5
 """An exchange times out after this long plus three times its median duration, well before TCP reports a cut."""
 PIN_SECONDS = 300.0
@@ -41,6 +43,16 @@ def find_slow_sites(config: Config, arrivals: Iterable[Arrival]) -> set[str]:
     typical = {site: statistics.median_low(values) for site, values in durations.items()}
     limit = SLOW_SITE_FACTOR * statistics.median(typical.values() or [0]) + SLOW_SITE_SLACK_SECONDS
     return {site for site, seconds in typical.items() if seconds > limit}
+
+
+def _group_orders(orders: Sequence[tuple[str, ReducePlan]]) -> list[tuple[str, list[ReducePlan]]]:
+    """Returns at most MAX_REQUEST_COUNT requests for each aggregator."""
+    order_counts = Counter[str]()
+    groups = defaultdict[tuple[str, int], list[ReducePlan]](list)
+    for name, plan in orders:
+        groups[name, order_counts[name] % MAX_REQUEST_COUNT].append(plan)
+        order_counts[name] += 1
+    return [(name, plans) for (name, _), plans in groups.items()]
 
 
 class Exchange:
@@ -66,7 +78,8 @@ class Exchange:
         """
         self._started_at = time.monotonic()
         arrivals: list[Arrival] = []
-        unsent = set(range(len(orders)))
+        requests = _group_orders(orders)
+        unsent = set(range(len(requests)))
         path = routes.REDUCE.get_path()
         # An aggregator replies only at the end, so a fixed limit would fail every attempt on a slow link.
         idle_seconds = max(REDUCE_IDLE_SECONDS, 3 * max(self._durations, default=0))
@@ -77,8 +90,8 @@ class Exchange:
             if not unsent:
                 on_sent()
 
-        async def send_order(index: int, name: str, plan: ReducePlan) -> None:
-            body = msgspec.msgpack.encode(plan)
+        async def send_order(index: int, name: str, plans: list[ReducePlan]) -> None:
+            body = msgspec.msgpack.encode(plans if len(plans) > 1 else plans[0])
             stream = Stream(len(body), iterate_body(index, body))
             try:
                 async with self._transport.request(name, path, stream, idle_seconds=idle_seconds) as reply:
@@ -92,7 +105,7 @@ class Exchange:
             timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._durations)
         try:
             async with asyncio.timeout(timeout_seconds):
-                await gather_all(send_order(index, *order) for index, order in enumerate(orders))
+                await gather_all(send_order(index, *request) for index, request in enumerate(requests))
         except TimeoutError:
             raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s") from None
         finally:  # Also when cancelled: the replicas' majority can answer before the last aggregator.
