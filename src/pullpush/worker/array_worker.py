@@ -209,10 +209,11 @@ class ArrayWorker:
             self._send_report(WorkerReport("diverged", current.number))
             return Outcome(False, refusal)
         if header and self._is_step_minimum_outdated(header):
-            self._consensus.reset()
             config = self._thread.run(self._connection.join_run()).membership.apply_to(self.config)
             self._min_local_steps: int = max(config.min_local_steps, step_count + 1)
-            return Outcome(False, refusal)
+            if not self._wait_for_sealed_attempt(header):
+                self._consensus.reset()
+                return Outcome(False, refusal)
 
         # Apply: download the committed aggregate, make the outer step and verify the model hash.
         announcement = self._thread.run(self._connection.wait_for_head(current.number))
@@ -282,6 +283,16 @@ class ArrayWorker:
         """Returns whether the servers refused a step count that `is_round_over` allows."""
         is_allowed = self.min_local_steps <= header.steps < self.config.run.local_steps
         return is_allowed and self._uploader.refusal == "wrong-steps"
+
+    def _wait_for_sealed_attempt(self, header: ContributionHeader) -> bool:
+        """Returns whether an attempt that was sealed before a repeated upload has committed the contribution."""
+        connection = self._connection
+
+        def is_unsealed() -> bool:
+            return connection.announcement is None or connection.announcement.attempt is None
+
+        announcement = self._thread.run(connection.wait_for_head(header.round, should_stop=is_unsealed))
+        return announcement.sealed_nonce == header.nonce
 
     def _check_schedule(self, announcement: Announcement) -> None:
         # A single difference can come from a rate that another math library rounds to the other side.

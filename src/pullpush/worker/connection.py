@@ -21,6 +21,7 @@ from pullpush.transport.credentials import Identity
 
 _JOIN_ERRORS = {"revoked": RunFailedError, "version": ConfigError, "forked": IntegrityError}
 _WARNING_SECONDS = 30.0
+_CONFIRMATION_SECONDS = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class Connection:
         self.announcement_callbacks: list[Callable[[], None]] = []
         self._leaders: dict[str, tuple[Announcement, ClientWebSocketResponse]] = {}
         self._leader_name = ""
+        self._confirmation: asyncio.Task[None] | None = None
         self.error: PullPushError | None = None
         """Why this worker cannot continue."""
         self._last_problem = "no coordinator leads the run"
@@ -90,13 +92,31 @@ class Connection:
             if self._leaders.pop(name, None):
                 self._follow_leader(name)
 
-    def _follow_leader(self, sender: str) -> None:
+    def _select_leader(self) -> str:
+        return max(self._leaders, key=lambda leader: _get_precedence(self._leaders[leader][0]))
+
+    async def _confirm_earlier_generation(self) -> None:
+        """Its leader has missed a `pullpush resume`, unless it can answer a join: then the run has dropped that."""
+        while self._leaders and self.announcement:
+            name = self._select_leader()
+            if (generation := self._leaders[name][0].generation) >= self.announcement.generation:
+                return
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                await self._call_join(name)
+                self._follow_leader(name, confirmed_generation=generation)
+            await asyncio.sleep(_CONFIRMATION_SECONDS)
+
+    def _follow_leader(self, sender: str, confirmed_generation: int | None = None) -> None:
         """Adopts the announcement of the connected coordinator with the highest round and epoch."""
         if not self._leaders:
             return
-        name = max(self._leaders, key=lambda leader: _get_precedence(self._leaders[leader][0]))
+        name = self._select_leader()
         announcement = self._leaders[name][0]
         previous = self.announcement
+        if previous and confirmed_generation != announcement.generation < previous.generation:
+            if self._confirmation is None or self._confirmation.done():
+                self._confirmation = start_task(self._confirm_earlier_generation())
+            return
         now = time.monotonic()
         if previous and announcement.head.round <= previous.head.round and announcement.head != previous.head:
             if announcement.generation != previous.generation:

@@ -280,6 +280,17 @@ class Coordinator(Service):
 
     async def _handle_revoke(self, call: Call, workers: set[int]) -> bool:
         leader = self._get_leader()
+        try:
+            self._check_revocation(leader, workers)
+        except RefusedError:
+            await self._confirm_leadership()  # A successor may have more workers or a lower quorum.
+            raise
+        await leader.revoke_workers(workers)
+        if not await self._log.is_leading(leader.term.epoch):
+            raise UnavailableError("a successor leads, and may have read the revoked workers before this revocation")
+        return True
+
+    def _check_revocation(self, leader: Leader, workers: set[int]) -> None:
         config = self.config
         if unknown := workers - set(range(config.worker_count)):
             raise RefusedError(
@@ -292,7 +303,3 @@ class Coordinator(Service):
                 f"{remaining_count} workers would remain, fewer than the quorum of {config.quorum}, and revoking "
                 "cannot be undone; first lower run.quorum or add workers",
             )
-        await leader.revoke_workers(workers)
-        if not await self._log.is_leading(leader.term.epoch):
-            raise UnavailableError("a successor leads, and may have read the revoked workers before this revocation")
-        return True

@@ -1,0 +1,104 @@
+"""A refusal or an announcement that the run has overtaken is not the last word."""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from harness.clusters import start_array_cluster
+from pullpush import ArrayWorker, Client
+from pullpush.config import RunSettings
+from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.protocol.messages import Announcement, Placement
+from pullpush.server.coordinator.service import Coordinator
+from pullpush.worker.connection import Connection
+from tests.cli.commands import wait_until
+from tests.cli.test_etcd_member import TENSORS
+from tests.server.test_history_order import RECORDS, cluster  # noqa: F401
+
+# ruff: noqa: F811
+
+BLOCKED_COMMIT = """
+import asyncio, pathlib
+from pullpush.server.coordinator import leader
+commit_record, marker = leader.commit_record, pathlib.Path(__file__).with_name("blocked")
+async def commit_when_released(*arguments):
+    marker.touch()
+    while marker.exists():
+        await asyncio.sleep(0.05)
+    await commit_record(*arguments)
+leader.commit_record = commit_when_released
+"""
+
+
+def test_deposed_leader_refuses_no_revocation(cluster):
+    """WRONG-95: its successor may have added the worker."""
+
+    async def revoke_added_worker():
+        coordinator = Coordinator(cluster.config, "coordinator-0")
+        coordinator._leader = Mock(term=Mock(epoch=99))
+        try:
+            await coordinator._handle_revoke(None, {cluster.config.worker_count})
+        finally:
+            await coordinator.transport.close()
+
+    with pytest.raises(UnavailableError, match="epoch 99 has ended"):
+        asyncio.run(revoke_added_worker())
+
+
+@pytest.mark.parametrize(("round_number", "is_confirmed"), [(2, False), (5, False), (2, True)])
+def test_worker_follows_a_leader_from_before_a_resume_only_if_it_is_confirmed(cluster, round_number, is_confirmed):
+    """WRONG-96"""
+
+    async def follow_leaders():
+        connection = Connection(cluster.config, 0)
+        connection._call_join = AsyncMock(side_effect=None if is_confirmed else UnavailableError("epoch 1 has ended"))
+        for name, generation, record in (("new", 7, RECORDS[3]), ("old", 0, RECORDS[round_number])):
+            announcement = Announcement(epoch=1, generation=generation, head=record.commit, placement=Placement())
+            connection._leaders = {name: (announcement, Mock())}
+            connection._follow_leader(name)
+        await asyncio.sleep(0.05)
+        await connection.transport.close()
+        return connection
+
+    connection = asyncio.run(follow_leaders())
+    assert connection.announcement.head == RECORDS[3].commit
+    assert isinstance(connection.error, IntegrityError) == is_confirmed
+
+
+def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_steps(tmp_path, monkeypatch):
+    """WRONG-97"""
+    (tmp_path / "sitecustomize.py").write_text(BLOCKED_COMMIT)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    marker = tmp_path / "blocked"
+
+    def refuse_second_upload():
+        wait_until(marker.exists)
+        try:
+            path = cluster.config.path
+            path.write_text(path.read_text().replace("min_local_steps = 1", "min_local_steps = 8"))
+            wait_until(
+                lambda: any(status and status.adopted_membership for status in client.get_replica_statuses().values())
+            )
+            cluster.processes["aggregator-0"].kill()
+            cluster.start()
+            wait_until(lambda: worker._uploader.refusal == "wrong-steps")
+            time.sleep(0.5)
+        finally:
+            marker.unlink()
+
+    run = RunSettings(rounds=9, local_steps=10, min_local_steps=1)
+    with (
+        start_array_cluster(tmp_path / "run", TENSORS, run) as cluster,
+        Client(cluster.config.path) as client,
+        ArrayWorker(TENSORS, cluster.config.path, index=0) as worker,
+        ThreadPoolExecutor() as pool,
+    ):
+        fault = pool.submit(refuse_second_upload)
+        worker.begin_round()
+        outcome = worker.finish_round(2, 1.0)
+        fault.result()
+        assert outcome.is_included
+        assert client.get_head().contributors == (0,)
