@@ -11,6 +11,7 @@ replacement was an edit by hand, or in which no round with the new revision has 
 | Other option | Why not |
 |---|---|
 | Add the new id before removing the old one | The survivor is then one of three voters, which is no quorum either. |
+| Found a new cluster only if every replica answers | A failed host takes its replica with it, so this would pass the test and not help the default placement. |
 | Let the member vote from its disk | An old disk looks like a current one, and that replaced committed rounds. |
 
 **Test.** `test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin` is expected to fail.

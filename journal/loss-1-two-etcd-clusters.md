@@ -35,9 +35,9 @@ The two majorities need not share a machine if the operator has moved a member t
 then also return with the old cluster file. These two executions give B, C and the old members the same disks, files and messages:
 
 1. C and two etcd hosts are cut off for an hour. A goes down for good, and B restarts from its own disk. Nothing else has happened.
-2. During that hour the operator replaces one of the two etcd hosts, uses `reset-etcd` and `resume`, and A and B commit rounds. A goes down, and B restarts from an earlier image.
+2. During that hour the operator replaces one of the two etcd hosts, uses `reset-etcd` and `resume`, and A and B commit rounds. A goes down, and so does the new etcd host. B restarts from an earlier image of its whole machine.
 
-In the first, B must count again if a restart during one host's outage is to need no operator. Only dropping the log as a witness would close the
+If A answers, its newer log id and cluster file tell the two apart. Without A, in the first, B must count again if a restart during one host's outage is to need no operator. Only dropping the log as a witness would close the
 second, and every crash of a replica during a site's outage would then pause the run. The manual says to stop a host before replacing it.
 The same holds if the old cluster had a single voter after an earlier reset, and B's emptied member joins it.
 

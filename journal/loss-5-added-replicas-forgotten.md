@@ -11,6 +11,8 @@ that was introduced. The old files do not shrink the set again (loss-9-old-clust
 
 **What no fix can cover.** In one execution, three hosts restart from their own disks, and no replica was ever added. In the other, they restart from images with the same
 bytes, and no added replica reaches them. They receive the same messages in both, and must go on in the first. The 3 s are the bound between "reaches them" and "does not".
+The images must cover the whole machine, since a replica keeps its head's position beside the cluster file too, and the added replicas must be on hosts that the old files lack
+([LOSS-30](loss-30-unlisted-rounds.md)). A worker that saw a later round could tell the executions apart, but none need be running, and a hostile one could then stop any run.
 
 **Cost.** A start of all hosts takes up to 3 s longer, except for a new run on one machine.
 
