@@ -1,5 +1,7 @@
 """An edit that moves or removes most replicas at once loses no round. LOSS-30."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -67,4 +69,17 @@ def test_init_refuses_an_edit_that_keeps_no_replica(tmp_path):
         cluster, "cluster.toml", servers=tuple(replace(spec, name=f"{spec.name}-new") for spec in document.servers)
     )
     with pytest.raises(ConfigError, match="lists none of the replicas replica-0, replica-1, replica-2"):
+        ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)
+
+
+@pytest.mark.parametrize("kept_role", ["aggregator", "etcd", "coordinator", "replica"])
+def test_init_refuses_a_growth_after_which_no_replica_would_wait_for_the_first_host(tmp_path, kept_role):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
+        servers = cluster.config.document.servers
+    (tmp_path / "bundles/first").mkdir(parents=True)
+    save_variant(cluster, "bundles/first/cluster.toml", servers=tuple(spec for spec in servers if spec.role != "etcd"))
+    servers = tuple(spec if spec.role == kept_role else replace(spec, host=SPARE_HOST) for spec in servers)
+    save_variant(cluster, "cluster.toml", servers=servers)
+    is_refused = kept_role in ("aggregator", "etcd")
+    with pytest.raises(ConfigError, match="no replica or coordinator") if is_refused else contextlib.nullcontext():
         ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)

@@ -272,15 +272,22 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
 
 
 def _check_replica_is_kept(config: Config) -> None:
-    """Raises ConfigError if an edit since the last `init` leaves no replica that knows the run's rounds."""
-    if config.resolve_path(BUNDLES_DIRECTORY_NAME).exists() and (previous := _load_newest_bundle(config)):
-        names = [replica.name for replica in previous.get_servers("replica")]
-        if config.servers.keys().isdisjoint(names):
-            raise ConfigError(
-                f"{config.path} lists none of the replicas {', '.join(names)}, which hold the run's rounds; add the "
-                "new replicas first, and remove these in later edits. If no round is stored on them, delete "
-                f"{config.resolve_path(BUNDLES_DIRECTORY_NAME)} and run `init` again"
-            )
+    """Raises ConfigError if an edit since the last `init` leaves no replica that would find the run's rounds."""
+    if not (previous := _load_newest_bundle(config)):
+        return
+    names = [replica.name for replica in previous.get_servers("replica")]
+    first_host = previous.servers[names[0]].host
+    kept_roles = {server.role for server in config.servers.values() if server.host == first_host}
+    if config.servers.keys().isdisjoint(names):
+        problem = f"lists none of the replicas {', '.join(names)}, which hold the run's rounds"
+    elif previous.is_single_host and kept_roles and kept_roles.isdisjoint({"replica", "coordinator"}):
+        problem = f"lists no replica or coordinator on {first_host}, which holds the run's rounds"
+    else:
+        return
+    raise ConfigError(
+        f"{config.path} {problem}; add the new replicas first, and remove the old ones in later edits. If no round "
+        f"is stored on them, delete {config.resolve_path(BUNDLES_DIRECTORY_NAME)} and run `init` again"
+    )
 
 
 def _check_host_indices(config: Config, previous: Config) -> None:
