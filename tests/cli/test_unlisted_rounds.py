@@ -77,7 +77,8 @@ def test_init_refuses_a_growth_after_which_no_replica_would_wait_for_the_first_h
     with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
         servers = cluster.config.document.servers
     (tmp_path / "bundles/first").mkdir(parents=True)
-    save_variant(cluster, "bundles/first/cluster.toml", servers=tuple(spec for spec in servers if spec.role != "etcd"))
+    first_document = replace(cluster.config.document, servers=tuple(spec for spec in servers if spec.role != "etcd"))
+    first_document.save(tmp_path / "bundles/first/cluster.toml")
     servers = tuple(spec if spec.role == kept_role else replace(spec, host=SPARE_HOST) for spec in servers)
     save_variant(cluster, "cluster.toml", servers=servers)
     is_refused = kept_role in ("aggregator", "etcd")

@@ -273,7 +273,7 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
 
 def _check_replica_is_kept(config: Config) -> None:
     """Raises ConfigError if an edit since the last `init` leaves no replica that would find the run's rounds."""
-    if not (previous := _load_newest_bundle(config)):
+    if not (config.resolve_path(BUNDLES_DIRECTORY_NAME).exists() and (previous := _load_newest_bundle(config))):
         return
     names = [replica.name for replica in previous.get_servers("replica")]
     first_host = previous.servers[names[0]].host
