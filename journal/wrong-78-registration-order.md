@@ -5,11 +5,14 @@ as in [WRONG-67](wrong-67-dead-channels.md). The first was a regression from [AC
 
 **Cause.** The rule for dead channels exempts a layer that normalizes the data, and recognized it only by the order of `model.modules()`.
 
-**Fix.** The layer loses the exemption once its input has required a gradient. A worker that was calibrating then begins again.
+**Fix.** The layer loses the exemption once its input comes from trained weights and has no negative value. A worker that was calibrating then begins again.
 Three of the tester's runs now end at 89.1, 89.0 and 81.4%, as their controls do.
+
+**Failed attempt.** Taking any input that requires a gradient for hidden also caught embeddings beside raw columns, and adversarial training. The retester's tabular
+model fell from 90% to 20% and 31%; it now ends at 90.0 and 89.6%.
 
 **Rejected, on paper.** Exempting every layer whose input needs no gradient would also exempt those behind frozen layers, whose channels can be nearly dead.
 
-**Cost.** One more undone step for such a model at a restart. A layer over embeddings that are concatenated with raw columns counts as hidden.
+**Cost.** One more undone step for such a model at a restart. After an activation with negative outputs, such as GELU, the order of registration still decides.
 
 **Test.** `test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration` in tests/pytorch/test_batch_norm_after_relu.py.

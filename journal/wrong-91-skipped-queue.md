@@ -11,7 +11,7 @@ could not be compared, and counted as equal. Any other queue lost the two batche
 **Failed attempt.** Looking for labels in two epochs with the same random numbers took a queue's random mask for them. A third epoch with other numbers now confirms them.
 
 **Limits.** The comparison starts iterators that it abandons, so a queue loses what loader workers had prefetched, as it does in the kill itself. If the stream has
-`set_epoch`, the batch of epoch 0 is dropped, since it could be a replay. [HANG-107](hang-107-batch-comparison.md) covers opaque objects and sparse tensors.
+`set_epoch`, the batches of epoch 0 are dropped, since they could be a replay. [HANG-107](hang-107-batch-comparison.md) covers opaque objects and sparse tensors.
 A bare iterator is never compared.
 
 **Test.** `test_stream_that_consumes_a_queue_loses_no_batch` in tests/pytorch/test_batches.py.

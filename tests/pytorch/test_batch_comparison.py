@@ -105,7 +105,7 @@ def test_shuffling_sampler_of_numpy_integers_loads_one_batch():
     assert len(loaded_batches) == 1
 
 
-@pytest.mark.parametrize(("draw_values", "expected_count"), [(torch.rand, 5), (np.random.rand, 205)])
+@pytest.mark.parametrize(("draw_values", "expected_count"), [(torch.rand, 6), (np.random.rand, 206)])
 def test_stream_of_independent_draws_is_skipped_only_if_its_generator_keeps_its_seed(draw_values, expected_count):
     class RandomStream:
         count = 0

@@ -51,7 +51,8 @@ def test_final_model_is_accurate_in_evaluation_mode(tmp_path, monkeypatch, seed)
 
 
 @pytest.mark.parametrize(("first_module", "mean"), [(nn.Identity(), 1), (nn.Embedding(2, 2), 1), (nn.Linear(2, 2), 0)])
-def test_small_feature_of_the_data_keeps_its_offset(first_module, mean):
+@pytest.mark.parametrize("has_gradient", [False, True])
+def test_small_feature_of_the_data_keeps_its_offset(first_module, mean, has_gradient):
     """ACCURACY-25"""
     layer = nn.BatchNorm1d(3)
     layer.running_mean[:] = mean
@@ -60,7 +61,8 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean):
     batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 1)
     for round_number in (2, 3):
         batch_norm.begin_round(round_number, 0.1)
-        outputs = layer(batch)
+        outputs = layer(batch.requires_grad_(has_gradient).clone())
+        assert not batch_norm.record_steps(1)
         batch_norm.finish_round(1, outer_momentum=0)
     batch_norm.close()
     assert outputs[:, 0].mean().item() == pytest.approx(1, abs=0.15)
@@ -72,7 +74,7 @@ def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_r
     layer = nn.BatchNorm1d(8)
     layer.running_mean[1:] = 1
     layer.running_var[0] = 0
-    batch = 1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)
+    batch = (1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)).relu()
     batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 5)
     batch_norm.begin_round(3, 0.1)
     while batch_norm.is_calibrating:

@@ -335,3 +335,13 @@ def test_model_may_override_parameters(tmp_path):
     model = TrainableOnly(*create_resnet(0))
     train_in_worker(tmp_path, model, create_batches(4), 0.01, local_steps=2)
     assert model[1].running_mean.any()
+
+
+def test_subclass_that_passes_slices_of_its_buffers_is_refused(tmp_path):
+    class SlicedBatchNorm(nn.BatchNorm2d):
+        def forward(self, inputs):
+            tensors = self.running_mean[:16], self.running_var[:16], self.weight, self.bias
+            return nn.functional.batch_norm(inputs, *tensors, self.training)
+
+    with pytest.raises(ConfigError, match="passes a slice"):
+        train_in_worker(tmp_path, create_resnet(0, SlicedBatchNorm), create_batches(4), 0.01, local_steps=2)

@@ -243,3 +243,37 @@ def test_stream_of_ragged_batches_is_skipped_unless_it_consumes_a_queue(create_b
             return (create_batch([torch.full((2,), value), torch.full((3,), value)]) for value in source)
 
     assert next(repeat_batches(RaggedStream(), 0, 5))[0][0] == expected
+
+
+def test_restart_does_not_close_a_generator_that_the_stream_delegates_to():
+    class DelegatingStream(IterableDataset):
+        def __init__(self):
+            self.samples = (value for value in VALUES)
+
+        def __iter__(self):
+            yield from self.samples
+
+    assert take_values(DataLoader(DelegatingStream(), 10), 5, batch_count=20) == VALUES
+
+
+def test_stream_whose_loaded_position_holds_for_one_epoch_is_not_replayed():
+    class ResumableStream(IterableDataset):
+        start = 50
+
+        def __iter__(self):
+            start, self.start = self.start, 0
+            return iter(VALUES[start:])
+
+    assert take_values(DataLoader(ResumableStream(), 10), 5, batch_count=3) == VALUES[50:80]
+
+
+def test_loader_with_a_loaded_state_continues_from_that_state():
+    class StatefulLoader(DataLoader):
+        next_iter_state = 7
+
+        def __iter__(self):
+            start, self.next_iter_state = self.next_iter_state, None
+            return itertools.islice(super().__iter__(), start, None)
+
+    for dataset in (VALUES, OrderedStream()):
+        assert take_values(StatefulLoader(dataset, 10), 5, batch_count=2) == VALUES[70:90]

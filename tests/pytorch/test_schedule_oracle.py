@@ -141,6 +141,22 @@ def test_replay_does_not_change_a_scheduler_whose_state_dict_is_incomplete():
     assert get_options(optimizer)[0] == pytest.approx(0.09)
 
 
+def test_replay_does_not_decay_a_scheduler_with_a_float_state_twice():
+    class StatefulDecay(schedulers.LRScheduler):
+        factor = 1.0
+
+        def step(self):
+            self.last_epoch += 1
+            self.factor *= 0.1 if self.last_epoch == 3 else 1
+            self.optimizer.param_groups[0]["lr"] = 0.1 * self.factor
+
+    optimizer = create_optimizer()
+    scheduler = StatefulDecay(optimizer)
+    list_rates(optimizer, scheduler, 5)
+    Schedule(optimizer, scheduler, "round", ROUNDS, LOCAL_STEPS).begin_round(5)
+    assert get_options(optimizer)[0] == pytest.approx(0.01)
+
+
 def load_finished_optimizer(learning_rate):
     optimizer = create_optimizer()
     optimizer.param_groups[0].update(lr=learning_rate, initial_lr=0.1)

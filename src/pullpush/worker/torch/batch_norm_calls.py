@@ -111,7 +111,7 @@ class _RunningMean(Tensor):
             call = dict(zip(_FUNCTION_ARGUMENTS, arguments, strict=False)) | keywords
             if call.get("training"):
                 return call["running_mean"].handler(call["input"], call.get("weight"), call.get("bias"))
-        elif not torch.compiler.is_compiling():
+        elif not torch.compiler.is_compiling() and function not in (Tensor.__getitem__, Tensor.narrow):
             for argument in arguments:
                 if isinstance(argument, cls):
                     argument.has_other_use = True

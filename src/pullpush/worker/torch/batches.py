@@ -45,9 +45,12 @@ def repeat_batches(
             custom_samplers.append(sampler if batch_sampler is None else batch_sampler)
     skipped_count = 0
     resumed_stream = None
+    kept_iterators: list[Iterable[Batch]] = []
     if past_step_count > 0:
         _reseed_generators(components, [worker_index, past_step_count])
-        if (length := _get_length(loader)) is not None:
+        if any(getattr(component, "next_iter_state", None) is not None for component in components):
+            pass  # torchdata's StatefulDataLoader continues from the state that the script has loaded.
+        elif (length := _get_length(loader)) is not None:
             position = past_step_count % max(length, 1)
             if not is_shuffled and not custom_samplers:
                 skipped_count = position
@@ -56,7 +59,7 @@ def repeat_batches(
             ):
                 resumed_stream = _skip_stream(loader, position)  # An endless sampler can claim any length.
         elif not isinstance(loader, Iterator):
-            resumed_stream = _resume_stream(loader, components, past_step_count, is_first_call)
+            resumed_stream = _resume_stream(loader, components, past_step_count, is_first_call, kept_iterators)
     for epoch in itertools.count(past_step_count):
         is_empty = skipped_count == 0 and resumed_stream is None
         if resumed_stream is None:
@@ -125,17 +128,37 @@ def _has_fixed_start(sampler: Iterable[Any], components: list[Any], first_epoch:
 
 
 def _resume_stream(
-    loader: Iterable[Batch], components: list[Any], past_step_count: int, is_first_call: bool
+    loader: Iterable[Batch],
+    components: list[Any],
+    past_step_count: int,
+    is_first_call: bool,
+    kept_iterators: list[Iterable[Batch]],
 ) -> Iterator[Batch] | None:
-    """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch."""
+    """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch.
+
+    If the stream holds an iterator, its epochs go to `kept_iterators`: dropping one would close that iterator.
+    """
     batches: list[Batch] = []
+    has_iterator = any(
+        isinstance(member, Iterator)
+        for part in components
+        if not isinstance(part, DataLoader)
+        for member in _list_members(part)
+    )
+    has_workers = any(isinstance(part, DataLoader) and part.num_workers > 0 for part in components)
 
     def read_fingerprint(source: Iterable[Batch]) -> Fingerprint:
+        source = itertools.islice(source, None)
+        if has_iterator and not has_workers:
+            kept_iterators.append(source)
         new_batches = list(itertools.islice(source, 1))
         batches.extend(new_batches)
         return compute_fingerprint(new_batches)
 
     _set_epoch(components, 0)
+    if is_first_call and not has_workers:
+        with _fork_generators(components):
+            read_fingerprint(loader)  # A position that the script has loaded may hold for this epoch only.
     with _fork_generators(components) if is_first_call else contextlib.nullcontext():
         first = read_fingerprint(loader)
     if not batches:

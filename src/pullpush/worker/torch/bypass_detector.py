@@ -31,7 +31,7 @@ class BypassDetector:
                 raise ConfigError(
                     f"the forward pass changed running_mean of module {name or type(module).__name__!r} without the "
                     "worker, as a graph does that was traced or exported with BatchNorm in training mode, or a "
-                    f"compiled subclass that computes its own statistics, {REDIRECTION_ADVICE}"
+                    f"subclass that passes a slice of it, or that is compiled and updates it, {REDIRECTION_ADVICE}"
                 )
 
 

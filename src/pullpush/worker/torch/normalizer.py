@@ -25,15 +25,16 @@ class Normalizer:
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
         self.has_trained_inputs = self._zeros.clone() if is_input_candidate else None
-        """Becomes 1 once an input has required a gradient, so that the layer does not normalize the data itself."""
+        """1 if the last input came from trained weights and a ReLU, so that the layer does not normalize the data."""
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
-        if self.has_trained_inputs is not None and inputs.requires_grad:
-            self.has_trained_inputs.fill_(1)
+        is_trained = inputs.requires_grad and (torch.compiler.is_compiling() or not inputs.is_leaf)
+        if self.has_trained_inputs is not None and is_trained and inputs.numel() > 0:
+            self.has_trained_inputs.copy_((inputs >= 0).all())  # Embeddings beside raw columns have both signs.
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
         if is_plain or inputs.device != self.mean.device:

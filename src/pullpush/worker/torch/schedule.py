@@ -369,13 +369,15 @@ def _read_options(group: dict[str, Any]) -> dict[str, float]:
     return {_RATE_NAME: get_learning_rate(group)} | numbers
 
 
-def _read_counters(scheduler: LRScheduler) -> set[tuple[int, str, int]]:
-    """Returns the integer attributes of all parts. A subclass may count its steps in any of them."""
+def _read_counters(scheduler: LRScheduler) -> set[tuple[int, str, float]]:
+    """Returns the numbers in the attributes of all parts. A subclass may keep its progress in any of them."""
     return {
-        (index, name, max(value, 0))  # A part that has not begun is at -1 or 0.
+        (index, name, max(number, 0))  # A part that has not begun is at -1 or 0.
         for index, part in enumerate(_list_parts(scheduler))
         for name, value in vars(part).items()
-        if type(value) is int and name != "_step_count"
+        if name not in ("_step_count", "_last_lr")
+        for number in (value if isinstance(value, list | tuple) else [value])
+        if isinstance(number, int | float)
     }
 
 
