@@ -29,7 +29,7 @@ Each capture of `run` now loads a `sitecustomize` module, and `initial.trace.jso
 | Refusing every file that was written after the workers stopped | A job that copies its checkpoint to a local disk would be refused. |
 
 **Cost and limits.** A resumption starts the script once more, twice if its values differ from round 0, and four times to vary the seed.
-An edit that only reorders the draws of an unseeded script is refused, like that of a seeded one. Runs of earlier releases have no trace, so the first
+An edit of an unseeded initializer that keeps the distribution passes ([HANG-130](hang-130-refused-resumptions.md)). Runs of earlier releases have no trace, so the first
 row's exact comparison does not apply to them. A finished run that is named with `--output-directory` still writes its outputs again, and says so.
 
 **Open.** A file newer than the run, with weights as close to a commit as a checkpoint, is ignored with a message. Under 64 values do not show a distribution.

@@ -74,6 +74,21 @@ def test_changed_setting_of_a_random_initializer_is_refused(tmp_path, generator)
     assert is_run_accepted(tmp_path)
 
 
+def test_data_cache_of_the_first_start_is_no_new_file(tmp_path):
+    cache = "np.load('cache.npy') if os.path.exists('cache.npy') else np.save('cache.npy', np.ones(2000))"
+    start_run(tmp_path, f"({cache}, np.random.RandomState(job_id).normal(size=(40, 25)))[1]")
+    assert is_run_accepted(tmp_path, JOB_ID="1")
+
+
+def test_edit_that_reorders_unseeded_draws_resumes_unless_the_distribution_changes(tmp_path):
+    weight, data = "np.random.rand(40, 25)", "np.random.rand(100)"
+    start_run(tmp_path, f"({weight}, {data})[0]")
+    (tmp_path / "train.py").write_text(TRAINING_SCRIPT.format(expression=f"({data}, 2 * {weight})[1]"))
+    assert not is_run_accepted(tmp_path)
+    (tmp_path / "train.py").write_text(TRAINING_SCRIPT.format(expression=f"({data}, {weight})[1]"))
+    assert is_run_accepted(tmp_path)
+
+
 OWN_GENERATOR = pytest.mark.xfail(strict=True, reason="HANG-93: the seed of a RandomState object is not controlled")
 
 

@@ -62,13 +62,16 @@ class CaptureTrace(Struct, frozen=True):
         """Returns whether a module that both starts imported differs."""
         return any(earlier.source_hashes.get(name, value) != value for name, value in self.source_hashes.items())
 
-    def has_new_file(self, earlier: "CaptureTrace | None", earlier_time: float, min_size: int) -> bool:
-        """Returns whether `read_paths` has a file of at least `min_size` bytes that `earlier` did not read as it is."""
+    def has_new_file(self, earlier: "CaptureTrace | None", started_at: float, ended_at: float, min_size: int) -> bool:
+        """Returns whether `read_paths` has a file of at least `min_size` bytes that `earlier` did not use as it is.
+
+        `earlier` ran from `started_at` to `ended_at`, so a file from that interval is its own, such as a data cache.
+        """
         earlier_paths = set((earlier or self).read_paths)
         for path in self.read_paths:
             with contextlib.suppress(OSError):
                 status = os.stat(path)
-                is_new = path not in earlier_paths or status.st_ctime > earlier_time
+                is_new = status.st_ctime > ended_at or (status.st_ctime < started_at and path not in earlier_paths)
                 if is_new and os.path.isfile(path) and status.st_size >= min_size and not path.startswith("/sys/"):
                     return True
         return False

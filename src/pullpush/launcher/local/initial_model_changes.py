@@ -17,6 +17,7 @@ from pullpush.inspection.summary import OUTPUT_FILE_NAMES
 from pullpush.launcher.capture_trace import CaptureSettings, CaptureTrace, get_trace_path
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.model_similarity import (
+    MIN_SAMPLE_SIZE,
     Tensors,
     are_values_equal,
     could_be_sample,
@@ -120,14 +121,17 @@ class InitialModelCheck:
             if not first.differences:
                 return first
             # With round 0's random state, every difference that repeats is a change, in an unseeded tensor too.
-            second = self._capture_model(self._settings if self._has_same_random_state(first) else CaptureSettings())
+            # An edit may only have reordered the draws, so it is judged by the distributions if they can be compared.
+            is_edited = self._is_edited or self._has_edited_source(first)
+            has_samples = any(array.size >= MIN_SAMPLE_SIZE for array in first.differences.values())
+            repeat_entropy = self._has_same_random_state(first) and not (is_edited and has_samples)
+            second = self._capture_model(self._settings if repeat_entropy else CaptureSettings())
         except ConfigError as error:
             if self._is_edited:
                 path = self._config.initial_model_path
                 raise ConfigError(f"{error}\nTo resume without this check, delete {path}") from None
             print_message(f"Resuming without comparing the script's initial model with round 0: {error}")
             return _Capture({}, None)
-        is_edited = self._is_edited or self._has_edited_source(first)
         return _Capture(self._exclude_random_tensors(first.differences, second, is_edited), first.trace)
 
     def _exclude_seeded_tensors(self, changed: Tensors) -> Tensors:
@@ -159,7 +163,9 @@ class InitialModelCheck:
         if written_at is None:
             # A new file may hold the values in another dtype or order, and trained ones can look like a sample.
             captured_at = self._config.initial_model_path.stat().st_ctime
-            has_new_file = capture.trace and capture.trace.has_new_file(self._trace, captured_at, largest.size)
+            has_new_file = capture.trace and capture.trace.has_new_file(
+                self._trace, record.started_at, captured_at, largest.size
+            )
             if not (self._is_edited or has_new_file) and is_resampled(capture.differences, self._initial):
                 return True
         elif written_at < record.started_at:

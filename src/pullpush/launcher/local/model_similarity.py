@@ -19,7 +19,7 @@ _MAX_ROUNDING_ERROR = 1e-3
 """Relative to the norm. Another thread count or CPU changes the rounding of an initializer such as `orthogonal_`."""
 _MAX_CHECKPOINT_DISTANCE = 4.0
 """In units of a round's movement: its step plus its spread."""
-_MIN_SAMPLE_SIZE = 64
+MIN_SAMPLE_SIZE = 64
 _MAX_QUANTILE_ERROR = 50.0
 """The squared distance of two sorted samples of one distribution, in units of its variance. The mean is under 10."""
 _QUANTILE_ERROR_PER_VALUE = 0.01
@@ -121,7 +121,7 @@ def could_be_sample(initial: Array, first: Array, second: Array) -> bool:
         return True
     if is_floating(initial) and _is_constant(initial) and not (_is_constant(first) or _is_constant(second)):
         return False
-    return initial.size < _MIN_SAMPLE_SIZE or (
+    return initial.size < MIN_SAMPLE_SIZE or (
         _have_same_quantiles(first, initial, _MAX_QUANTILE_ERROR + _QUANTILE_ERROR_PER_VALUE * initial.size)
         and _compute_distance({"": first}, {"": initial})
         <= _MAX_SAMPLE_DISTANCE * _compute_distance({"": first}, {"": second})
@@ -141,7 +141,7 @@ def is_resampled(tensors: Tensors, initial: Tensors) -> bool:
     """Returns whether `tensors` and `initial` are untrained samples of the same distributions, from any generator."""
     if any(array.shape != initial[name].shape for name, array in tensors.items()):
         return False
-    samples = {name: array for name, array in tensors.items() if array.size >= _MIN_SAMPLE_SIZE}
+    samples = {name: array for name, array in tensors.items() if array.size >= MIN_SAMPLE_SIZE}
     if not all(_have_same_quantiles(array, initial[name], _MAX_QUANTILE_ERROR) for name, array in samples.items()):
         return False
     # Two models that were trained by one recipe pass the test above too.
@@ -156,7 +156,7 @@ def _are_narrow_matrices_resampled(tensors: Tensors, initial: Tensors) -> bool:
     """Tests matrices such as a head with few classes, whose largest singular value does not show training."""
     weights = {name: array for name, array in tensors.items() if array.ndim > 1}
     matrices = [array.reshape(len(array), -1) for name in weights for array in (tensors[name], initial[name])]
-    samples = {name: array for name, array in tensors.items() if name in weights or array.size >= _MIN_SAMPLE_SIZE}
+    samples = {name: array for name, array in tensors.items() if name in weights or array.size >= MIN_SAMPLE_SIZE}
     return (
         sum(array.size for array in weights.values()) >= _MIN_NARROW_SAMPLE_SIZE
         and all(map(_has_uniform_bound, matrices))
