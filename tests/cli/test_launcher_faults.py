@@ -299,7 +299,7 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(4, "f")}) as worker:
 def test_starting_worker_in_its_own_session_does_not_displace_its_replacement(tmp_path):
     """HANG-57"""
     script = """
-import os, pathlib, signal, time, numpy, pullpush
+import fcntl, os, pathlib, signal, time, numpy, pullpush
 
 def wait_for_file(name):
     while not os.path.exists(name):
@@ -308,9 +308,9 @@ def wait_for_file(name):
 tensors = {"weight": numpy.zeros(4, "f")}
 if os.path.exists("killed"):
     pathlib.Path("replaced").touch()
-    wait_for_file("constructed")
+    fcntl.flock(os.open("killed", os.O_RDWR), fcntl.LOCK_EX)  # Returns once the orphan has exited.
 elif "PULLPUSH_INITIAL_MODEL_OUTPUT" not in os.environ:
-    pathlib.Path("killed").touch()
+    fcntl.flock(os.open("killed", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
     os.kill(os.getppid(), signal.SIGKILL)
     wait_for_file("replaced")
     try:
@@ -327,6 +327,7 @@ with pullpush.ArrayWorker(tensors) as worker:
     command = ["sh", "-c", 'setsid "$0" -c "$1"; exit $?', sys.executable, script]
     run_pullpush("run", *options, "--", *command, cwd=tmp_path, timeout=180)
     assert (tmp_path / "constructed").exists() and (tmp_path / "run" / "model.safetensors").exists()
+    assert "wrapper has died" in (tmp_path / "run" / "logs" / "worker-0.log").read_text()
 
 
 def test_guard_of_a_nested_launcher_lacks_the_outer_token(monkeypatch):

@@ -40,6 +40,7 @@ def test_seeded_head_with_a_normal_initializer_is_a_sample(shape):
     initial, *others = (create_head(seed, shape, "normal")["weight"] for seed in range(12))
     assert all(could_be_sample(initial, *pair) for pair in itertools.pairwise(others))
     assert not could_be_sample(0.25 * initial, *others[:2])
+    assert not is_resampled({"weight": 0.99 * initial}, {"weight": initial})
     loaded = 10 * others[2]  # The seed only adds noise to these values.
     assert not could_be_sample(10 * initial, loaded + others[0], loaded + others[1])
 
