@@ -270,7 +270,7 @@ def check_refused_work(evidence):
 
 def check_drift_gain(evidence):
     """An included worker scales its drift gain by its nominal weight over its share of the data."""
-    scaled_marks = {(event.worker, event.mark) for event in evidence.events[Sent] if event.update_factor != 1}
+    scaled_marks = {(event.worker, event.mark) for event in evidence.events[Sent] if abs(event.update_factor) > 30}
     get_gain_factors = functools.cache(functools.partial(compute_gain_factors, evidence.config))
     counts = {stored.membership.worker_count for stored in evidence.stored.values()}
     for event in evidence.events[Answered]:

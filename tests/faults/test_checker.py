@@ -368,7 +368,8 @@ def test_previous_drift_factor_is_accepted_only_in_the_round_that_adds_workers(r
 
 
 @pytest.mark.parametrize(
-    ("update_factor", "correction_step", "is_accepted"), [(-1000, 0.0, True), (-1000, -0.075, False), (1, 0.0, False)]
+    ("update_factor", "correction_step", "is_accepted"),
+    [(-1000, 0.0, True), (-1000, -0.075, False), (1, 0.0, False), (-10, 0.0, False)],
 )
 def test_only_a_scaled_update_may_be_left_out_of_the_correction(update_factor, correction_step, is_accepted):
     history = History()

@@ -76,7 +76,7 @@ def test_damaged_aggregate_or_snapshot_is_never_returned(directory, changes):
 def test_torn_timings_line_hides_no_other_line(directory, damage):
     store = Store(directory)
     path = directory / "timings.jsonl"
-    timings = RoundTimings(**dict.fromkeys(RoundTimings.__struct_fields__, 1) | {"site_bytes": {}})
+    timings = RoundTimings(**dict.fromkeys(RoundTimings.__struct_fields__, 1) | {"site_bytes": {}, "attempt": "a"})
     path.write_bytes(b'{"round":' + damage)
     store.append_timings(timings)
     assert store.read_timings() == [timings]
