@@ -15,8 +15,8 @@ in simulations of AdamW with Dirichlet 0.1, as the mean of seeds 0 to 9.
 | `mixture`, 8, 20 x 500 | `tensor` | -0.33 | |
 | `mixture`, 16, 40 x 500 | `tensor` | | -0.84 |
 
-**Fix.** Only a linear model, whose output layer reads the raw features, is averaged that way. No built-in task has one, and nothing stored changes.
-The tester's run ends at 88.4%, one point below `"element"`. Simulated linear models, with 40 rounds of 50 steps at rate 0.006 and the same seeds:
+**Second attempt.** Only a linear model, whose output layer reads the raw features, was averaged that way. No built-in task has one, and nothing stored changes.
+The tester's run ended at 88.4%, one point below `"element"`. Simulated linear models, with 40 rounds of 50 steps at rate 0.006 and the same seeds:
 
 | Data, workers | Before | After |
 |---|--:|--:|
@@ -24,6 +24,20 @@ The tester's run ends at 88.4%, one point below `"element"`. Simulated linear mo
 | Words, 4, skewed | 74.9 | 83.5 |
 | Words, 16, skewed | 77.0 | 84.5 |
 | `mixture`, 4 or 16, skewed | 23.7, 23.4 | 23.7, 23.4 |
+
+The retester of training showed that this cost a linear probe with two classes per worker 4 to 9 points, because a feature's frequency then depends on the worker.
+
+**Fix.** In a linear model all features share the median feature's mean, and the limit on a step's size restrains the frequent ones. On real processes, one run each:
+
+| Second moment of a feature | Words | Three skewed probes |
+|---|--:|--:|
+| The tensor's mean (0.2.0) | 83.1 | 69.3, 59.5, 81.2 |
+| Its own mean | 88.4 | 64.8, 55.8, 72.2 |
+| The tensor's, but at most 10 times its own | 83.6 | 69.6, 60.0, 81.2 |
+| The tensor's, but at most twice its own | 84.4 | 69.6, 59.7, 81.2 |
+| The median feature's | 87.0 | 69.9, 59.7, 81.6 |
+
+On new seeds, the words rose from 79.1 to 84.3, and three other probes changed by 0.0, +2.4 and 0.0.
 
 **Still open.** Under `"tensor"`, the first layer of a deeper model has the same fault: an MLP on the IID words reaches 81.4, against 86.2 with `"element"`.
 Averaging by columns in every layer costs up to 0.9 under skew ([outer-gain.md](outer-gain.md)). A model with several linear heads does not count as linear.

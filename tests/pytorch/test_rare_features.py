@@ -18,11 +18,11 @@ from pullpush import Worker
     ],
 )
 def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, second_moment, layer_count):
-    model = nn.Sequential(*(nn.Linear(2, 2) for _ in range(layer_count)))
+    model = nn.Sequential(*(nn.Linear(3, 3) for _ in range(layer_count)))
     weight = nn.init.zeros_(model[0].weight)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
     algorithm = msgspec.structs.replace(PLAIN_AVERAGE, second_moment=second_moment)
-    scales = torch.tensor([1.0, 0.01])
+    scales = torch.tensor([1.0, 0.01, 0.005])
     with (
         start_cluster(tmp_path, model, rounds=1, local_steps=100, algorithm=algorithm) as cluster,
         Worker(model, optimizer, cluster.config.path, index=0) as worker,
@@ -31,5 +31,7 @@ def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, seco
             optimizer.zero_grad()
             (scales @ weight @ scales).backward()
             optimizer.step()
-    assert (weight[0, 1] / weight[0, 0]).item() == pytest.approx(1, abs=0.05)
+    assert (weight[0, 1] / weight[0, 0]).item() > 0.5  # The tensor's mean gives 0.01.
+    # Features of similar size share one step size, or workers that rarely see one would outvote the others.
+    assert (weight[0, 2] / weight[0, 1]).item() < 0.8  # One mean per feature gives 1.
     assert weight[1, 0] / weight[0, 0] < 0.1

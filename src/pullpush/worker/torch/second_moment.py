@@ -54,20 +54,20 @@ def average_second_moments(
 ) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
 
-    `linear_weight` gets one mean per input feature, since raw features differ widely in scale and frequency.
+    `linear_weight` gets that of its median input feature, since a few frequent features can dominate the mean.
     """
     for group in optimizer.param_groups:
         if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
             continue
         for parameter in parameters.intersection(group["params"]):
-            dimension = 0 if parameter is linear_weight else None
-            _average_state(optimizer.state.get(parameter, {}), dimension, *map(float, group["betas"][:2]))
+            is_linear = parameter is linear_weight
+            _average_state(optimizer.state.get(parameter, {}), is_linear, *map(float, group["betas"][:2]))
 
 
-def _average_state(state: dict[str, Any], dimension: int | None, first_decay: float, second_decay: float) -> None:
+def _average_state(state: dict[str, Any], is_linear: bool, first_decay: float, second_decay: float) -> None:
     if (second_moment := state.get("exp_avg_sq")) is None:
         return
-    second_moment.copy_(second_moment.mean(dimension, keepdim=True))
+    second_moment.fill_(second_moment.mean(0).median() if is_linear else second_moment.mean())
     if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == second_moment.shape:
         step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
         floor = first_moment / (MAX_STEP_SIZE * (1 - first_decay**step_count))
