@@ -5,7 +5,7 @@ for a script with a seed from the job id and a data cache, and for an unseeded s
 
 **Cause.** The first start wrote the cache but did not read it, so it counted as a new file. Swapped draws end in the same random state, so the values had to repeat.
 
-**Fix.** A file from the time of the first start is not new. An edited script's unseeded values are judged by their distribution if a changed tensor has at least 64 values.
+**Fix.** A file from the time of the first start is not new. Nor is Numba's cache, which other processes rewrite. An edited script's unseeded values are judged by their distribution if a changed tensor has at least 64 values.
 
 **Cost.** An edit of an unseeded initializer that keeps the distribution, such as from normal to orthogonal values, is ignored, as in release 0.2.0.
 

@@ -76,7 +76,10 @@ def test_changed_setting_of_a_random_initializer_is_refused(tmp_path, generator)
 
 def test_data_cache_of_the_first_start_is_no_new_file(tmp_path):
     cache = "np.load('cache.npy') if os.path.exists('cache.npy') else np.save('cache.npy', np.ones(2000))"
-    start_run(tmp_path, f"({cache}, np.random.RandomState(job_id).normal(size=(40, 25)))[1]")
+    weight = "np.random.RandomState(job_id).normal(size=(40, 25))"
+    (tmp_path / "kernel.nbi").write_bytes(bytes(2000))
+    start_run(tmp_path, f"({cache}, open('kernel.nbi').read(), {weight})[-1]")
+    (tmp_path / "kernel.nbi").touch()
     assert is_run_accepted(tmp_path, JOB_ID="1")
 
 

@@ -22,6 +22,7 @@ from typing import Any
 _SETTINGS = json.loads(os.environ.get("PULLPUSH_CAPTURE_SETTINGS", "{}"))
 _ENTROPY = int(os.environ.pop("PULLPUSH_CAPTURE_ENTROPY", 0))  # Child processes must not repeat each other's values.
 _PID = os.getpid()
+_CODE_SUFFIXES = (".py", ".pyc", ".nbi", ".nbc", "entry_points.txt")  # Other processes rewrite Numba's cache.
 _MAX_HASHED_SEED_CALLS = 64  # A script may seed once per sample.
 
 _read_paths: collections.deque[str] = collections.deque(maxlen=10_000)
@@ -127,7 +128,7 @@ def _handle_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
         with contextlib.suppress(Exception):  # An exception would abort the script's own operation.
             if event == "open":
                 path = os.fsdecode(arguments[0])
-                if not (arguments[2] & os.O_WRONLY or path.endswith((".py", ".pyc"))):
+                if not (arguments[2] & os.O_WRONLY or path.endswith(_CODE_SUFFIXES)):
                     _read_paths.append(os.path.abspath(path))
             elif os.fsdecode(arguments[1]) == os.environ["PULLPUSH_INITIAL_MODEL_OUTPUT"]:
                 _write_trace()
