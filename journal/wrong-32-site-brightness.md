@@ -57,7 +57,7 @@ gives the committed statistics more weight. In traces of IID runs, the offsets e
 
 So the criterion is the size of the offsets beside the committed mean. Under an adaptive optimizer, a layer is off-center if that mean exceeds one deviation, and exceeds
 the offsets' root mean square by a factor of 25 or by 8. A restarted worker also calibrated the buffers' error as an offset, under SGD too (60% against 84%), and
-now drops offsets that are negligible in this sense.
+now drops offsets that are negligible in this sense. It keeps those of the data itself and those below one deviation: the retester of training found that dropping them cost 5 points.
 
 The constants were chosen on 48 simulated runs. The table has 60 further random AdamW runs on new seeds: means of 2 to 100, 2 to 6 workers, rates of 0.001 to 0.01, IID,
 skewed and shifted shards, and some restarts. The simulation uses the rule `mean` and the midpoint median.
@@ -69,7 +69,8 @@ skewed and shifted shards, and some restarts. The simulation uses the rule `mean
 | Now | 76.4 | 64 | 1, by 6.6, with two classes per worker |
 
 **Cost.** Some runs with large means gain less over plain BatchNorm than before. Of those 60, two with one class per worker fell from 81 to 64% and from 85 to 76%
-(plain: 51 and 48%). Of the 48, one with shifted shards fell from 63 to 41% (plain: 26%).
+(plain: 51 and 48%). Of the 48, one with shifted shards fell from 63 to 41% (plain: 26%). The retester found worse with one class per worker and a mean of 10: real runs lost 12 to 54 points.
+Four such simulated runs fell from 85 to 94% to 23, 54, 64 and 70% (plain: 20 to 33%). Their offsets grow too slowly to count as skew.
 
 ## Failed attempts
 
@@ -80,6 +81,8 @@ skewed and shifted shards, and some restarts. The simulation uses the rule `mean
   that are 30 deviations apart from 85% to 47%. A hundredth left 19% at a mean of 30.
 - Under Adam, a fixed limit of 2.5 or 4 on the committed mean: one class per worker learns means of 9, and fell from 79% to 26%. Judging only the first rounds'
   means fails after a restart. A weight in inverse proportion to the mean, or slower offsets alone, left mid-run commits 20 points below plain BatchNorm.
+- Letting the offsets of a moderate mean move at the full rate gave those four runs 23, 68, 93 and 94%, but took four IID runs 2 to 47 points below plain BatchNorm.
+  Also raising the limit of 8 to 12, on the first mean, restored all four and left an IID run at chance again.
 - Adding the variance between workers, by pulling each worker's anchor toward a mean square of 1. Over eight skewed or shifted runs the mean accuracy went from 74.8
   to 74.7, and to 73.0 with a pull six times as strong. Training and evaluation share the committed deviation as their unit, so its size hardly matters.
 - Limiting every layer. The built-in `cnn` learns means of 1.5 and more, and lost 1.3 to 1.7 points.

@@ -202,7 +202,7 @@ def test_adam_on_inputs_that_are_far_from_zero(tmp_path):
     assert measure_final_accuracy(tmp_path, "fleet", **options) > expected - 0.02
 
 
-@pytest.mark.parametrize(("mean", "offset", "is_negligible"), [(50, 3, True), (5, 0.1, True), (5, 1, False)])
+@pytest.mark.parametrize(("mean", "offset", "is_negligible"), [(50, 3, True), (5, 0, True), (5, 1, False)])
 def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(mean, offset, is_negligible):
     """WRONG-32"""
     statistics = FleetStatistics([1], [1e-5], local_steps=1)
@@ -211,6 +211,15 @@ def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(
     statistics.record(1, np.array([[mean + offset], [1.0]]), batch_counts=1)
     is_plain = np.allclose(statistics.compute_coefficients()[:, 0], [1, 0, 0])
     assert is_plain == is_negligible
+
+
+@pytest.mark.parametrize(("input_layer_count", "offset"), [(1, 3), (0, 0.5)])
+def test_restarted_worker_keeps_an_offset_that_is_small_or_of_the_data_itself(input_layer_count, offset):
+    statistics = FleetStatistics([1], [1e-5], local_steps=1)
+    statistics.input_layer_count = input_layer_count
+    statistics.begin_round(5, np.array([[50], [1.0]]), 0.1)
+    statistics.record(1, np.array([[50 + offset], [1.0]]), batch_counts=1)
+    assert statistics.compute_coefficients()[2, 0] == pytest.approx(offset, rel=1e-3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-32: the variance between workers is not committed")

@@ -231,6 +231,8 @@ class FleetStatistics:
             self._has_centered_inputs &= bool(max(input_mean, initial_mean / 2) <= MAX_CENTERED_MEAN)
         if self._round_number > 1 and self._is_calibrating.any():
             is_buffer_error = self._is_calibrating & self._get_is_off_center() & self._get_has_negligible_offsets()
+            # The data's own mean does not move, and an error below one deviation is cheaper than a lost offset.
+            is_buffer_error &= (self._layer_indices >= self.input_layer_count) & (self._compute_offset_sizes() > 1)
             self._anchors[0, is_buffer_error] = self._offsets[0, is_buffer_error] = 0
 
     def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
