@@ -27,7 +27,7 @@ The tester's run ended at 88.4%, one point below `"element"`. Simulated linear m
 
 The retester of training showed that this cost a linear probe with two classes per worker 4 to 9 points, because a feature's frequency then depends on the worker.
 
-**Fix.** In a linear model all features share the median feature's mean, and the limit on a step's size restrains the frequent ones. On real processes, one run each:
+**Fix.** In a linear model, only a feature whose mean is below 0.3 of the tensor's gets its own. On real processes, one run each:
 
 | Second moment of a feature | Words | Three skewed probes |
 |---|--:|--:|
@@ -36,8 +36,10 @@ The retester of training showed that this cost a linear probe with two classes p
 | The tensor's, but at most 10 times its own | 83.6 | 69.6, 60.0, 81.2 |
 | The tensor's, but at most twice its own | 84.4 | 69.6, 59.7, 81.2 |
 | The median feature's | 87.0 | 69.9, 59.7, 81.6 |
+| The tensor's, or its own if that is below 0.3 of it | 86.4 | 69.0, 58.8, 81.3 |
 
-On new seeds, the words rose from 79.1 to 84.3, and three other probes changed by 0.0, +2.4 and 0.0.
+On new seeds, the words rose from 79.1 to 83.2, and three other probes changed by +0.3, +2.6 and -0.8. The median did slightly better
+in these runs, but it gives an absent class nearly a full step on a frequent feature, which the averaging exists to prevent.
 
 **Still open.** Under `"tensor"`, the first layer of a deeper model has the same fault: an MLP on the IID words reaches 81.4, against 86.2 with `"element"`.
 Averaging by columns in every layer costs up to 0.9 under skew ([outer-gain.md](outer-gain.md)). A model with several linear heads does not count as linear.

@@ -22,7 +22,7 @@ def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, seco
     weight = nn.init.zeros_(model[0].weight)
     optimizer = torch.optim.Adam(model.parameters(), lr=0.01)
     algorithm = msgspec.structs.replace(PLAIN_AVERAGE, second_moment=second_moment)
-    scales = torch.tensor([1.0, 0.01, 0.005])
+    scales = torch.tensor([1.0, 0.01, 0.5])
     with (
         start_cluster(tmp_path, model, rounds=1, local_steps=100, algorithm=algorithm) as cluster,
         Worker(model, optimizer, cluster.config.path, index=0) as worker,
@@ -33,5 +33,5 @@ def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, seco
             optimizer.step()
     assert (weight[0, 1] / weight[0, 0]).item() > 0.5  # The tensor's mean gives 0.01.
     # Features of similar size share one step size, or workers that rarely see one would outvote the others.
-    assert (weight[0, 2] / weight[0, 1]).item() < 0.8  # One mean per feature gives 1.
+    assert (weight[0, 2] / weight[0, 0]).item() < 0.85  # One mean per feature gives 1.
     assert weight[1, 0] / weight[0, 0] < 0.1

@@ -16,6 +16,8 @@ _MAX_ELEMENTWISE_FRACTION = 0.032
 """The part of a second moment that may come from an element's own gradients before it is averaged again."""
 MAX_STEP_SIZE = 3.0
 """In learning rates, about Adam's own bound. The mean alone would let a rarely used row take steps of 90."""
+_RARE_FEATURE_RATIO = 0.3
+"""A feature is rare if its mean second moment is below this part of the tensor's."""
 
 
 def get_averaging_interval(decay: float) -> int:
@@ -54,7 +56,7 @@ def average_second_moments(
 ) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
 
-    `linear_weight` gets that of its median input feature, since a few frequent features can dominate the mean.
+    A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step.
     """
     for group in optimizer.param_groups:
         if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
@@ -67,7 +69,11 @@ def average_second_moments(
 def _average_state(state: dict[str, Any], is_linear: bool, first_decay: float, second_decay: float) -> None:
     if (second_moment := state.get("exp_avg_sq")) is None:
         return
-    second_moment.fill_(second_moment.mean(0).median() if is_linear else second_moment.mean())
+    mean = second_moment.mean()
+    if is_linear:
+        feature_means = second_moment.mean(0)
+        mean = torch.where(feature_means < _RARE_FEATURE_RATIO * mean, feature_means, mean)
+    second_moment.copy_(mean)
     if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == second_moment.shape:
         step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
         floor = first_moment / (MAX_STEP_SIZE * (1 - first_decay**step_count))
