@@ -15,8 +15,9 @@ exits on a NaN loss did so at every restart, and the run stalled.
 The commit gives a scale that needs no guess: if the update is further from the aggregate than 30 times both the spread and the aggregate's norm, the worker drops its offset
 and returns to the correction that it had stored. Four runs of the retester's script then had at most one exit, from the optimizer's own momentum.
 With two workers, the huge update enlarges the spread too, and only the first fix applies.
+The same holds under `mean`: the retester of the servers showed that an honest worker with a small, distinct shard passed the limit there, and got five times its weight.
 
 **Cost.** A worker that restarts three times without an included round relearns its correction.
 
 **Test.** `test_correction_that_ends_each_restart_is_loaded_once`. The other tests of that file now load from a copy, with the same assertions.
-Its last two tests cover the second fix. The fault checker's `check_drift_gain` now also accepts a gain of zero for a scaled update, and for no other.
+Its last three tests cover the second fix. The fault checker's `check_drift_gain` now also accepts a gain of zero for an update scaled by more than 30, and for no other.

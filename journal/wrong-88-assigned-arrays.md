@@ -7,7 +7,7 @@
 [WRONG-25](wrong-25-worker-review.md) copied an assigned entry of `tensors` only in `finish_round`, which overwrote the round's drift corrections.
 
 **Fix.** Every assignment copies at once, also one to `tensors` as a whole or through `update`. That alone would lose the steps of a script that assigns an array
-and then modifies it, so `finish_round` refuses that.
+and then modifies it, so `finish_round` refuses that. The first version watched only single entries; the retester of the servers lost steps through a whole dict and through `parameters`.
 
 **Rejected.** Keeping a plain dict, and copying whenever `parameters` is read, misses a script that holds `parameters` in a variable.
 

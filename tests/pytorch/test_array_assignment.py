@@ -64,5 +64,19 @@ def test_assignment_that_would_be_lost_is_refused(worker):
         worker.finish_round(2, 0.2)
 
 
+def test_step_on_an_assigned_dict_is_refused(worker):
+    worker.tensors = state = dict(worker.tensors)
+    state["weight"] = state["weight"] + 1
+    with pytest.raises(ValueError, match="modified after the assignment"):
+        worker.finish_round(2, 0.2)
+
+
+def test_step_on_an_assigned_vector_is_refused(worker):
+    worker.parameters = vector = worker.parameters.copy()
+    vector[:2] += 1
+    with pytest.raises(ValueError, match="modified after the assignment"):
+        worker.finish_round(2, 0.2)
+
+
 def test_copy_of_tensors_is_a_plain_dict(worker):
     assert type(copy.deepcopy(worker.tensors)) is dict

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from harness.clusters import start_array_cluster
+from harness.clusters import LARGE_RUN_SETTINGS, start_array_cluster
 from pullpush import ArrayWorker
 from pullpush.algorithm.codec import SEGMENT_BLOCKS
 from pullpush.algorithm.kernels import BLOCK_SIZE
@@ -140,3 +141,23 @@ def test_round_after_a_clipped_update_starts_from_the_commit_and_the_previous_co
         (actual, expected), *_ = executor.map(train_worker, range(4))
     assert expected.min() > 0.1
     np.testing.assert_allclose(actual, expected, rtol=0.01)
+
+
+def test_distinct_update_of_a_small_shard_enters_its_correction_under_mean(tmp_path):
+    """HANG-94. That rule clips nothing, so the corrections sum to zero only if every worker advances its own."""
+
+    def train_worker(index):
+        with ArrayWorker(TENSORS, cluster.config.path, index=index) as worker:
+            worker.begin_round()
+            worker.parameters += index == 3
+            worker.finish_round(10, 1.0)
+            return worker.correction[0]
+
+    run = RunSettings(rounds=5, local_steps=10, quorum=4)
+    options = {"algorithm": replace(LARGE_RUN_SETTINGS, rule="mean"), "shard_sizes": (100, 100, 100, 1)}
+    with (
+        start_array_cluster(tmp_path, TENSORS, run, worker_count=4, **options) as cluster,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        *_, correction = executor.map(train_worker, range(4))
+    assert correction == pytest.approx(-LARGE_RUN_SETTINGS.drift_gain, rel=0.02)

@@ -36,7 +36,9 @@ from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
-from pullpush.worker.views import ViewDict, copy_into_view
+from pullpush.worker.views import ViewDict
+
+_VECTOR_NAMES = ("parameters", "start", "correction")
 
 
 @dataclass(frozen=True)
@@ -114,8 +116,8 @@ class ArrayWorker:
 
     def __setattr__(self, name: str, value: Any) -> None:
         current = vars(self).get(name)
-        if name in ("parameters", "start", "correction") and current is not None:
-            copy_into_view(current, value, name)
+        if name in _VECTOR_NAMES and current is not None:
+            self._vectors[name] = value
         elif isinstance(current, ViewDict):
             current.assign_entries(value)
         else:
@@ -189,6 +191,7 @@ class ArrayWorker:
         if len(schedule_digest) > 16:
             raise ValueError(f"schedule_digest has {len(schedule_digest)} characters; the limit is 16")
         self.tensors.check_assignments()
+        self._vectors.check_assignments()
         stopped_at = time.monotonic()
         train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
         # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
@@ -230,7 +233,7 @@ class ArrayWorker:
         if is_included:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
             record_contribution()
-            if self._consensus.has_diverged(self.verified_commit.spread):
+            if self.algorithm.rule != "mean" and self._consensus.has_diverged(self.verified_commit.spread):
                 # The rule clipped the update, but its correction and offset would make the next rounds diverge too.
                 self._consensus.reset()
                 self._correction_files.load_correction(verified_round)
@@ -273,6 +276,7 @@ class ArrayWorker:
         self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
         self.tensors = ViewDict(self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants))
+        self._vectors = ViewDict({name: getattr(self, name) for name in _VECTOR_NAMES})
         bits = self.config.algorithm.upload_bits
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
 

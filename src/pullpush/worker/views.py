@@ -8,7 +8,7 @@ import numpy as np
 from pullpush.protocol.layout import Array
 
 
-def copy_into_view(view: Array, array: Array, name: str) -> None:
+def _copy_into_view(view: Array, array: Array, name: str) -> None:
     """Raises ValueError if the shapes differ, where NumPy would broadcast."""
     if array is not view:
         if np.shape(array) != view.shape:
@@ -24,12 +24,15 @@ class ViewDict(dict[str, Array]):
         self._views = dict(self)
         self._assignments: dict[str, tuple[Array, bytes]] = {}
         """The array last assigned to each entry, and its content at that time."""
+        self._assigned_mapping: Mapping[str, Array] = {}
+        self._assigned_entries: dict[str, Array] = {}
+        """The entries of the mapping last assigned as a whole, at that time."""
 
     def __setitem__(self, name: str, array: Array) -> None:
         if (view := self._views.get(name)) is None:
             raise ValueError(f"entry {name!r} cannot be added: the run has no tensor of that name")
         if array is not view:
-            copy_into_view(view, array, name)
+            _copy_into_view(view, array, name)
             self._assignments[name] = array, np.asarray(array).tobytes()
         super().__setitem__(name, view)
 
@@ -50,15 +53,24 @@ class ViewDict(dict[str, Array]):
         """Like `update`, but raises ValueError unless `arrays` has every entry."""
         self._check_names(arrays)
         self.update(arrays)
+        self._assigned_mapping, self._assigned_entries = arrays, dict(arrays)
 
     def check_assignments(self) -> None:
         """Raises ValueError if an entry was removed, or if a step went to an assigned array and not to its view."""
         self._check_names(self)
-        assignments, self._assignments = self._assignments, {}
-        for name, (array, content) in assignments.items():
-            if np.asarray(array).tobytes() != content and not np.array_equal(array, self[name]):
+        modified = {
+            name: array
+            for name, (array, content) in self._assignments.items()
+            if np.asarray(array).tobytes() != content
+        }
+        for name, entry in self._assigned_entries.items():
+            if (array := self._assigned_mapping.get(name, entry)) is not entry:
+                modified[name] = array
+        self._assignments, self._assigned_entries = {}, {}
+        for name, array in modified.items():
+            if not np.array_equal(array, self[name]):
                 raise ValueError(
-                    f"the array assigned to {name!r} was modified after the assignment copied it; "
+                    f"the array or dict assigned to {name!r} was modified after the assignment copied it; "
                     "assign it again before finish_round, or assign a copy"
                 )
 
