@@ -11,4 +11,7 @@ Above 6, the rate falls only if the aggregate's squared norm exceeds twice the s
 
 **What remains.** Skewed shards that would be stable are still damped: 20 workers with five classes each reach 76.0% in 100 rounds, and 78.1% without damping (simulated).
 
+**The amplified noise is open.** If every direction converges within a round, the committed model has 1.15 times the noise of one update. A `UNIFORM_EXCESS_LIMIT` of 0.7 gives 0.99, which is no real gain.
+One of 0.25 gives 0.56, but lowers the rate of a stable run to 27%, which is the original bug. A lower rate with a higher momentum would keep the gain, and was not tried.
+
 **Test.** `test_stable_oscillation_of_all_workers_alike_keeps_the_rate`.

@@ -36,4 +36,19 @@ On real processes, the tester's case now gives 85.3, against 85.4 without attack
 ## A failed attempt at the weak attack
 
 At strength 0.6 on seeds 0 and 1, `TENSOR_SUM_FACTOR` of 1.0 gained 0.2 points and cost the honest run 0.45; 0.9 lost on both. A `VISIBLE_SHARE` of 0.3 changed nothing.
-The attack costs up to 2.9 points, of which the attackers' absence explains 1.0.
+The attack then cost up to 3.6 points, of which the attackers' absence explains 2.2.
+
+## The fix of the weak attack
+
+An oracle that removed the attackers from that layer in round 7 gained nothing, and one that did so in round 1 gained 2.4 points. So the harm is done before any sum reaches the limit.
+But the attackers' deviations repeat their direction at once, whatever their length. The filter now also limits the mean cosine of a deviation with its sum.
+
+| `wide-mlp` | No attack | Absent | Strength 0.6 | 2.0 | 0.6, added to the attacker's own update |
+|---|--:|--:|--:|--:|--:|
+| Seed 3, before | 68.1 | 65.9 | 64.4 | 65.9 | 66.0 |
+| Seed 3 | 68.0 | 66.0 | 67.0 | 66.6 | 65.9 |
+| Seed 36, unused | 67.1 | 65.6 | 65.8 | 65.1 | 65.3 |
+
+The target of two points, or half a point more than absence, is met without a margin: strength 0.3 cost a prototype 1.5 to 2.6 on four seeds, the last where absence costs 2.2.
+The attacks on BatchNorm's gains cost at most 0.6 on seed 36, and less than absence on seed 3.
+The tests are `test_weak_shift_loses_its_weight_in_round_2` and `test_weak_attack_on_a_small_tensor_costs_at_most_two_points`.

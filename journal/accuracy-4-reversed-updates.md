@@ -20,3 +20,9 @@ On `cnn`, about one honest worker still loses a part of its weight late in a run
 
 The tests are `test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size`, `test_dominant_shard_is_filtered_only_if_it_is_opposed_from_the_start` and
 `test_reversed_updates_cost_at_most_two_points`. On real processes, the tester's case gave 81.3 against 81.9, in one run.
+
+## Updates that are reversed half of the time
+
+A run of every attack of `pullpush demo` showed that `on-off` cost `cnn` 3.3 points, against 1.6 for absence. Its sum stays near zero, which was enough to regain a third of the trust.
+Recovery now begins at 0.3 times the median sum, and the attack costs 1.7. `test_workers_that_reverse_half_of_their_updates_regain_no_trust` shows it.
+On seeds 3 and 36, all nine attacks now cost `mixture` and `cnn` under two points. The largest shards of `long-tail` are [ACCURACY-8](accuracy-8-largest-shards.md).

@@ -23,7 +23,11 @@ Holders of the largest shards that copy an honest outlier and add a shift left 2
 were wider by 20 / round, for new classes in a warm start. That term now fades out if the f largest shards are exempt from the cap, and the run ends at 83%.
 Scaling the term by the square of the capped fraction gave only 67%. In a fleet with such shards, a warm start's new class on few workers now has the usual limits; that cost was not measured.
 
-**Still open.** Shifts that stay within the limits are unchanged. With the largest shards of `long-tail`, `scaled-split-shift` costs up to 22 points at 60 workers. Whitening was not ported.
+**Still open.** On equal shards, shifts that stay within the limits are unchanged. With the largest shards of `long-tail` they cost up to 27 points at 60 workers, or 15 more than absence;
+[ACCURACY-8](accuracy-8-largest-shards.md) has a third collapse. Whitening was not ported.
+
+A last attempt removed the trust of any worker whose sum of unit deviations was 1.15 to 1.4 times the (f + 1)-th largest. Against `scaled-split-shift` it gained 2.7 points on `mixture` and 1.0 on `cnn`.
+It gained nothing once the attackers added the shift to their own updates, and it cost one honest run 1.4, so it was not adopted.
 
 ## One round, and oscillation
 
@@ -35,7 +39,12 @@ The filter saw only sums over 7 and 250 rounds. It now also tests each round's d
 | `oscillate` 1.0 on `mixture`, and the attackers' trust | 86.2 | 84.8, 0.72 | 84.9, 0.51 |
 | `oscillate` 1.0 on `cnn` at a constant rate, lowest of the last seven tenths | 68 | 60 | 63 |
 
-**Still open.** Oscillating attackers are only scaled down to the limit, and two of 20 keep most of their weight. Squaring the penalty and removing the support gained 0.6 points, and cost f + 1 honest holders 19 points of their worst class.
+Squaring the penalty and removing the support gained 0.6 points, and cost f + 1 honest holders 19 points of their worst class.
+
+Attackers that drive an oscillation mostly undo the previous aggregate, so `opposition.py` now limits the mean cosine with it. On seed 3 at a constant rate, `oscillate` 1.0 leaves 78.2 and not 76.3 on `mixture`,
+and 72.6 and not 71.7 on `cnn`. Absence leaves 78.6 and 73.1. `test_updates_that_undo_the_previous_aggregate_lose_their_trust` shows it.
+
+**Still open.** Two of 20 workers that alternate a fixed direction keep most of their weight. The fall of 30 points in the middle of a run was not measured again.
 
 ## Tests
 

@@ -4,10 +4,9 @@
 
 | Id | Trigger | Worst measured loss, in points |
 |---|---|---|
-| [ACCURACY-2](accuracy-2-small-tensors.md) | A weak attack on one small tensor | 2.9, with the current rule |
-| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 22 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
-| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 12 more than their absence, with the current rule |
-| [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; 3 at the end of one at a constant rate, with the current rule |
+| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 27 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
+| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 14 more than their absence, and 44 if one has two thirds of the data, with the current rule |
+| [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
@@ -25,7 +24,7 @@ Each is a short search over settings and constants, in single simulations of tha
 | ACCURACY-10 | 64.6, against 82.7 | No drift decay: 58.4. A drift gain of 0.6 with a decay of 0.98: 58.1. A pull of 0.5: 62.8. A third of the rate with a momentum of 0.9: 62.6. |
 | ACCURACY-11 | 81.7, against 86.9 | A momentum of 0.5: 80.5. A drift gain of 0.6 with a decay of 0.98: 81.7. A pull of 0.7: 80.9. |
 | ACCURACY-12 | A fall of 9.0, against 3 | A warm-up of the outer rate over 30 rounds: 6.9. One of the momentum: 7.1. Neither was adopted, since both change every run. |
-| ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. |
-| ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. The rule `median`: 84%, at 19 points of accuracy. |
+| ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. A limit of at least 1.5 times the (f + 1)-th largest worker's projection changed four seeds by -4.0 to 2.7 points, and gave attackers up to 16. |
+| ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 
-The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to report it.
+The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 and 36 to report it.

@@ -274,6 +274,13 @@ def test_one_scaled_update_is_clipped_if_f_is_zero():
     assert fleet.compute_weights(fleet.draw_sketches() * [[100], [1], [1], [1]]).weight_fractions[0] < 0.015
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-27: the only holder of a new class is clipped")
+def test_new_class_of_one_worker_keeps_its_weight_if_f_is_zero():
+    fleet = Fleet(4)
+    biases = fleet.draw_sketches(1) * [[15], [0], [0], [0]]
+    assert max(fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[0] for _ in range(20)) > 0.5
+
+
 def get_tensor_weights(edit_tensor_sketches, tensor_count=161):
     """Returns the mean weight by [worker, tensor] over the last 20 of 40 rounds, relative to the nominal weight."""
     fleet = Fleet(20)
