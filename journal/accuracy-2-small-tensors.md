@@ -49,6 +49,8 @@ But the attackers' deviations repeat their direction at once, whatever their len
 | Seed 3 | 68.0 | 66.0 | 67.0 | 66.6 | 65.9 |
 | Seed 36, unused | 67.1 | 65.6 | 65.8 | 65.1 | 65.3 |
 
-The target of two points, or half a point more than absence, is met without a margin: strength 0.3 cost a prototype 1.5 to 2.6 on four seeds, the last where absence costs 2.2.
+The target of two points, or half a point more than absence, is met without a margin: strength 0.3 costs 1.4 to 2.4 on five seeds, the last where absence costs 2.0.
 The attacks on BatchNorm's gains cost at most 0.6 on seed 36, and less than absence on seed 3.
+On real processes, the tester's case at strength 0.6 gives 85.2, against 85.3 without attackers.
+At 256 workers, the three fault-free tasks changed by -0.1 to 0.2 points with this fix and those of ACCURACY-8, 9 and 30.
 The tests are `test_weak_shift_loses_its_weight_in_round_2` and `test_weak_attack_on_a_small_tensor_costs_at_most_two_points`.

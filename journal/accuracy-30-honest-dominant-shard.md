@@ -15,9 +15,9 @@ With f of 1 or 2, the shard's trust fell to 0.3 or less in round 2. That cost it
 | 20, 30 x 500, 7 | 24% | 76.8 | 81.2 | 82.4 |
 
 **Failed attempts.** Skipping the test for 4 or 12 rounds only postponed the loss for the largest shards. Scaling every exempt shard's projections weakened the defense at 60 workers.
-Without the fade, flipped labels left 34% and not 66%.
+Without the fade, flipped labels left 34% and not 69%.
 
-**Cost.** A shard with 67% of the data that flips its labels now leaves 9%, and not 49%.
+**Cost.** A shard with 67% of the data that flips its labels now leaves 7%, and not 49%.
 
 **What remains.** With 30 workers on seed 9, the group filter still takes the weight of an honest 25% shard in some runs. They end 1 to 9 points behind `mean` (ACCURACY-13).
 The mean of 20 such runs was 80.3 before and 79.3 under a prototype of the new rule, with a standard error of 0.5 each.

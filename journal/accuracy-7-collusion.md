@@ -23,7 +23,7 @@ Holders of the largest shards that copy an honest outlier and add a shift left 2
 were wider by 20 / round, for new classes in a warm start. That term now fades out if the f largest shards are exempt from the cap, and the run ends at 83%.
 Scaling the term by the square of the capped fraction gave only 67%. In a fleet with such shards, a warm start's new class on few workers now has the usual limits; that cost was not measured.
 
-**Still open.** On equal shards, shifts that stay within the limits are unchanged. With the largest shards of `long-tail` they cost up to 27 points at 60 workers, or 15 more than absence;
+**Still open.** On equal shards, shifts that stay within the limits are unchanged. With the largest shards of `long-tail` they cost up to 27 points at 60 workers, or 17 more than absence;
 [ACCURACY-8](accuracy-8-largest-shards.md) has a third collapse. Whitening was not ported.
 
 A last attempt removed the trust of any worker whose sum of unit deviations was 1.15 to 1.4 times the (f + 1)-th largest. Against `scaled-split-shift` it gained 2.7 points on `mixture` and 1.0 on `cnn`.

@@ -49,16 +49,15 @@ tests/algorithm/test_dominant_shards.py and `test_dominant_shard_that_reverses_i
 ## A second round of fixes
 
 The battery's first run of every attack on seeds 3 and 9 showed more collapses. All runs have 60 workers, and their largest shards have 35% and 17% of the data.
-Seed 9's new figures are from prototypes with slightly different constants.
 
 | Attack | Seed 3, before | After | Seed 9, before | After |
 |---|--:|--:|--:|--:|
-| The attackers are absent | 69.2 | 69.1 | 87.9 | |
-| `noise` | 39.2 | 69.6 | 68.2 | 87.7 |
-| `label-flip` | 31.7 | 60.3 | 84.5 | 85.2 |
-| `targeted-label-flip` | 59.8 | 63.8 | 76.0 | 87.5 |
-| `flip-update` from 30% of the run | 60.2 | 61.8 | 78.9 | 83.8 |
-| `scaled-split-shift` | 48.7 | 60.8 | 64.6 | 72.6 |
+| The attackers are absent | 69.2 | 69.1 | 87.9 | 87.3 |
+| `noise` | 39.2 | 69.6 | 68.2 | 87.6 |
+| `label-flip` | 31.7 | 60.3 | 84.5 | 84.5 |
+| `targeted-label-flip` | 59.8 | 63.8 | 76.0 | 87.0 |
+| `flip-update` from 30% of the run | 60.2 | 61.8 | 78.9 | 81.7 |
+| `scaled-split-shift` | 48.7 | 60.8 | 64.6 | 74.6 |
 | A constant shift, added to their own updates | 28.3 | 58.8 | 14.7 | 80.6 |
 
 - **Noise** was only clipped, and has little bias. A long update that is unrelated to its sender's earlier ones now gets no weight. On real processes, `pullpush demo --task long-tail --seed 6` with that attack rose from 81.3 to 83.6, against 83.5 under `sign-flip`.
@@ -70,8 +69,8 @@ Seed 9's new figures are from prototypes with slightly different constants.
 The state grows by 4 KB per worker. About 70 honest runs with a dominant shard, with step schedules, warm restarts, late joiners and AdamW, lost at most 0.6 points under a prototype.
 An honest worker whose updates are noise of over 2.6 times the (f + 1)-th largest norm, as with a far smaller batch, now gets no weight.
 
-**Still open.** Flipped labels and late reversals cost up to 11 points more than absence, and once 14; small changes of the deadline move these runs by 5 points.
-A shard with 67% of the data that flips its labels leaves 9%. It left 49% before [ACCURACY-30](accuracy-30-honest-dominant-shard.md), when the rule also filtered honest shards of that size.
+**Still open.** Flipped labels and late reversals cost up to 14 points more than absence, and small changes of the deadline move these runs by up to 10.
+A shard with 67% of the data that flips its labels leaves 7%. It left 49% before [ACCURACY-30](accuracy-30-honest-dominant-shard.md), when the rule also filtered honest shards of that size.
 
 The new tests are in tests/algorithm/test_opposition.py and test_dominant_shards.py, with `test_noise_from_the_largest_shards_costs_little_more_than_their_absence` and
 `test_largest_shards_that_add_a_shift_to_their_own_updates_do_not_destroy_the_model`.

@@ -5,7 +5,7 @@
 | Id | Trigger | Worst measured loss, in points |
 |---|---|---|
 | [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 27 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
-| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 14 more than their absence, and 44 if one has two thirds of the data, with the current rule |
+| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 14 more than their absence, and 46 if one has two thirds of the data, with the current rule |
 | [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
