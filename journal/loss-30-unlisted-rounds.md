@@ -9,12 +9,15 @@ rounds committed again with other hashes. A growth that moved two of the three r
 listed there has later rounds, and remembers that answer while the host restarts. Until the run has used etcd, every host with a coordinator must answer, since that is where a one-host run
 was. `status` names the host and the replicas to list again, and `resume` gives the rounds up. `init` also refuses an edit that keeps none of the replicas of the last bundles.
 The retester of the core then lost rounds by leaving the first host only its aggregator, and starting it last. `init`, which every growth needs for its certificates, refuses that edit too.
+The retester of the servers passed that refusal by renaming the host, or with two edits. So a file of any later revision than the first also waits for every host with an aggregator.
 
 **An attempt that failed.** The leader made this check before it created round 0. It created that round while the first host was restarting, and readers, which need no leader, could still get an old head.
 
-**Rejected.** Waiting for every host with an aggregator would stall a new run on one dead host that it does not need. Refusing every edit that lacks a majority of the earlier names or hosts would also refuse to undo a growth that never committed, and to change the hosts of a run that has not started.
+**Rejected.** Waiting for every host with an aggregator in a first revision too would stall each new run on one dead host that it does not need. Refusing every edit that lacks a majority of the earlier names or hosts would also refuse to undo a growth that never committed, and to change the hosts of a run that has not started.
 
 **Cost.** One new request, `/stored-replicas`, which delays a start of all hosts by up to 2 s if a host is silent. A new run waits for a host that has a coordinator but no replica; `init` places
-none. A file that lists no server on any host with rounds is the same as a new run's, and starts one. With its bundles deleted, `init` has nothing to compare with.
+none. If its file was edited after the first `init`, it waits for every aggregator's host.
+
+**Open.** A first revision does not wait for a host that has only an aggregator. A file that lists no server on any host with rounds is the same as a new run's, and starts one. With its bundles deleted, `init` has nothing to compare with.
 
 **Test.** tests/cli/test_unlisted_rounds.py.

@@ -18,15 +18,19 @@ from tests.inspection.histories import truncate_history
 # ruff: noqa: F811
 
 
-def check_waiting_until_resume(cluster, problem):
+def check_waiting(client, problem):
     def read_decided_statuses():
         statuses = list(client.get_replica_statuses().values())
         return (
             all(status and (status.is_ready or problem in (status.problem or "")) for status in statuses) and statuses
         )
 
+    assert not any(status.is_ready for status in wait_until(read_decided_statuses))
+
+
+def check_waiting_until_resume(cluster, problem):
     with Client(cluster.config.path) as client:
-        assert not any(status.is_ready for status in wait_until(read_decided_statuses))
+        check_waiting(client, problem)
         client.resume(0)
     assert commit_round(cluster) == 1
 
@@ -58,6 +62,25 @@ def test_new_run_waits_for_the_host_of_a_coordinator(tmp_path):
         save_model(save_variant(cluster, "cluster.toml", servers=servers).initial_model_path, TENSORS)
         start_all_except(cluster, "coordinator-0")
         check_waiting_until_resume(cluster, f"waiting for a server on {SPARE_HOST}")
+
+
+@pytest.mark.parametrize(
+    "revision",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="LOSS-30: a first revision counts as a new run"))],
+)
+def test_edited_file_waits_for_the_host_of_an_aggregator(tmp_path, revision):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
+        servers = tuple(
+            replace(spec, host=SPARE_HOST) if spec.name == "aggregator-0" else spec
+            for spec in cluster.config.document.servers
+        )
+        run = replace(cluster.config.run, revision=revision)
+        save_model(save_variant(cluster, "cluster.toml", servers=servers, run=run).initial_model_path, TENSORS)
+        start_all_except(cluster, "aggregator-0")
+        with Client(cluster.config.path) as client:
+            check_waiting(client, f"waiting for a server on {SPARE_HOST}")
+        cluster.processes["aggregator-0"].start()
+        assert commit_round(cluster) == 1
 
 
 def test_init_refuses_an_edit_that_keeps_no_replica(tmp_path):

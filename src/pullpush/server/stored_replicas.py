@@ -63,8 +63,9 @@ class StoredReplicas:
                     f"{', '.join(sorted(last_rounds))}, which {config.path} does not list there; list and start them "
                     f"there until the run commits again, or, {view.describe_remedy()}"
                 )
-        # Before a run has used etcd, only the host of its coordinator has its commit log.
-        silent_hosts = {spec.host for spec in config.get_servers("coordinator")} - self._host_heads.keys()
+        # Before a run has used etcd, only the host of its coordinator has its commit log. An edit may have moved it.
+        roles = ("coordinator", "aggregator") if (config.run.revision or 0) > 1 else ("coordinator",)
+        silent_hosts = {spec.host for spec in config.servers.values() if spec.role in roles} - self._host_heads.keys()
         if silent_hosts and view.log_id == NO_LOG_ID:
             raise UnavailableError(
                 f"waiting for a server on {', '.join(sorted(silent_hosts))}, where the run may have started; "
