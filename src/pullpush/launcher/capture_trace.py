@@ -30,7 +30,6 @@ class CaptureSettings(Struct, frozen=True):
         settings = msgspec.structs.asdict(self) | {"trace_path": str(get_trace_path(model_path).absolute())}
         return {
             "PYTHONPATH": os.pathsep.join(filter(None, (str(_HOOKS_DIRECTORY), os.environ.get("PYTHONPATH")))),
-            "PYTHONHASHSEED": os.environ.get("PYTHONHASHSEED", str(self.entropy)),
             "PULLPUSH_CAPTURE_SETTINGS": json.dumps(settings),
             "PULLPUSH_CAPTURE_ENTROPY": str(self.entropy),
         }

@@ -78,7 +78,9 @@ def _patch_numpy_random(module: Any) -> None:
 
     def get_state() -> object:
         state = module.get_state(legacy=False)
-        return json.dumps([state, *(item.bit_generator.state for item in generators)], default=lambda key: key.tolist())
+        return json.dumps(
+            [state, *(item.bit_generator.state for item in list(generators))], default=lambda key: key.tolist()
+        )
 
     if _ENTROPY and os.getpid() == _PID:
         module.seed([_ENTROPY, 0])  # The scalar would give torch's stream.

@@ -124,7 +124,8 @@ class InitialModelCheck:
             # An edit may only have reordered the draws, so it is judged by the distributions if they can be compared.
             is_edited = self._is_edited or self._has_edited_source(first)
             has_samples = any(array.size >= MIN_SAMPLE_SIZE for array in first.differences.values())
-            repeat_entropy = self._has_same_random_state(first) and not (is_edited and has_samples)
+            has_parameters = bool(first.differences.keys() - self._buffer_names)  # A dry run changes only buffers.
+            repeat_entropy = has_parameters and self._has_same_random_state(first) and not (is_edited and has_samples)
             second = self._capture_model(self._settings if repeat_entropy else CaptureSettings())
         except ConfigError as error:
             if self._is_edited:
