@@ -8,7 +8,8 @@ One whose loaded position holds for a single epoch, as with torchdata's `Statefu
 **Fix.** If the stream holds an iterator, abandoned epochs stay referenced. A `StatefulDataLoader` with a loaded state is neither compared nor skipped.
 For any other stream without loader workers, one more epoch precedes the comparison, so that it is recognized as fixed and skips to its estimated position.
 
-**Rejected, on paper.** Keeping every abandoned epoch would also keep its locks, devices and subscriptions.
+**Rejected, on paper.** Keeping every abandoned epoch would also keep its locks, devices and subscriptions. The retester of the rule showed that deadlock for a
+stream with both an open file and a lock, so a stream with a lock among its attributes keeps no epoch.
 
 **Cost.** One more batch is read at a restart. A generator that the script creates anew at each start looks like a queue, so it begins again, as a bare iterator does.
 

@@ -18,6 +18,7 @@ Records name no hosts, so without bundles an edit that kept the worker count pas
 and `archive` copies them. Host names in the records were not taken: they would change the protocol, and make every renamed host a membership change.
 
 An archive that an earlier release wrote holds nothing to compare with. If it has revocations and its cluster file is newer than its timings, it is refused until the
-operator confirms the indices. A copy that loses modification times can cause that refusal, or hide an earlier edit.
+operator confirms the indices. A copy that loses modification times can cause that refusal, or hide an earlier edit, and so can `archive` of that archive. That remains open.
+Revision 0028d99 wrote the cluster file last, so its archives get 2 s of tolerance; the retester of the operator's tools found them refused.
 
 **Tests.** `tests/cli/test_shifted_revocations.py`.

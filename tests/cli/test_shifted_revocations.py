@@ -1,6 +1,7 @@
 """An edit of `[[workers]]` does not move a run's revocations to other machines."""
 
 import json
+import os
 import re
 import shutil
 
@@ -177,3 +178,43 @@ def test_readmission_together_with_a_shift_is_refused(template, remaining_index)
         init_with_revocations(remaining_index)
     init_with_revocations(0, 1)
     init_with_revocations(remaining_index - 1)
+
+
+def test_bundle_is_no_template(tmp_path, template):
+    """SECURITY-15. A bundle has no source of the run's revocations."""
+    record_revocations(Config.load(template), [1])
+    with pytest.raises(ConfigError, match="is a bundle's"):
+        create_next_run(tmp_path, template.with_name("bundles") / "127.0.0.1" / "cluster.toml")
+
+
+@pytest.fixture
+def unversioned_archive(tmp_path):
+    """As an earlier release wrote it, with worker 1 revoked."""
+    directory = tmp_path / "archive"
+    run = RunSettings(rounds=1, quorum=1, revoked_workers=(1,))
+    with (
+        start_array_cluster(tmp_path / "run", TENSORS, run, worker_count=4) as cluster,
+        pullpush.ArrayWorker(TENSORS, cluster.config.path, index=0) as worker,
+    ):
+        worker.begin_round()
+        worker.finish_round(500, 1.0)
+        run_command("archive", cluster.config.path, directory)
+    (directory / "cluster-file-version-0.toml").unlink()
+    return directory
+
+
+def test_archive_whose_cluster_file_was_written_last_is_not_taken_for_modified(tmp_path, unversioned_archive):
+    """Revision 0028d99 wrote no index, and copied the cluster file after the timings."""
+    (unversioned_archive / "archive.json").unlink()
+    written_at = (unversioned_archive / "timings.jsonl").stat().st_mtime + 0.01
+    os.utime(unversioned_archive / "cluster.toml", (written_at, written_at))
+    create_next_run(tmp_path, unversioned_archive / "cluster.toml")
+    assert Config.load(tmp_path / "next" / "cluster.toml").revoked_workers == {1}
+
+
+@pytest.mark.xfail(strict=True, reason="SECURITY-12: a copy hides the edit of an earlier release's archive")
+def test_copy_of_an_edited_archive_is_no_template(tmp_path, unversioned_archive):
+    set_worker_hosts(unversioned_archive / "cluster.toml", HOSTS)
+    run_command("archive", unversioned_archive, tmp_path / "copy")
+    with pytest.raises(ConfigError, match="undo the edit"):
+        create_next_run(tmp_path, tmp_path / "copy" / "cluster.toml")

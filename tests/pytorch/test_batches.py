@@ -3,6 +3,7 @@
 import dataclasses
 import itertools
 import random
+import threading
 
 import numpy as np
 import pytest
@@ -243,6 +244,20 @@ def test_stream_of_ragged_batches_is_skipped_unless_it_consumes_a_queue(create_b
             return (create_batch([torch.full((2,), value), torch.full((3,), value)]) for value in source)
 
     assert next(repeat_batches(RaggedStream(), 0, 5))[0][0] == expected
+
+
+def test_restart_releases_the_lock_of_a_probed_epoch():
+    class LockingStream(IterableDataset):
+        def __init__(self):
+            self.lock = threading.Lock()
+            self.counter = itertools.count()
+
+        def __iter__(self):
+            assert not self.lock.locked()
+            with self.lock:
+                yield from VALUES
+
+    assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=3) == VALUES[50:80]
 
 
 def test_restart_does_not_close_a_generator_that_the_stream_delegates_to():

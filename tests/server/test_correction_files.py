@@ -143,7 +143,8 @@ def test_round_after_a_clipped_update_starts_from_the_commit_and_the_previous_co
     np.testing.assert_allclose(actual, expected, rtol=0.01)
 
 
-def test_distinct_update_of_a_small_shard_enters_its_correction_under_mean(tmp_path):
+@pytest.mark.parametrize("rule", ["mean", "trimmed_mean"])
+def test_distinct_update_enters_its_correction_under_a_plain_mean(tmp_path, monkeypatch, rule):
     """HANG-94. That rule clips nothing, so the corrections sum to zero only if every worker advances its own."""
 
     def train_worker(index):
@@ -154,10 +155,13 @@ def test_distinct_update_of_a_small_shard_enters_its_correction_under_mean(tmp_p
             return worker.correction[0]
 
     run = RunSettings(rounds=5, local_steps=10, quorum=4)
-    options = {"algorithm": replace(LARGE_RUN_SETTINGS, rule="mean"), "shard_sizes": (100, 100, 100, 1)}
+    options = {"algorithm": replace(LARGE_RUN_SETTINGS, rule=rule), "shard_sizes": (100, 100, 100, 1)}
+    if rule == "trimmed_mean":  # It ignores the shard sizes, so it would take over 30 workers to pass the limit.
+        monkeypatch.setattr("pullpush.algorithm.consensus._MAX_UPDATE_RATIO", 2)
     with (
         start_array_cluster(tmp_path, TENSORS, run, worker_count=4, **options) as cluster,
         ThreadPoolExecutor(4) as executor,
     ):
         *_, correction = executor.map(train_worker, range(4))
-    assert correction == pytest.approx(-LARGE_RUN_SETTINGS.drift_gain, rel=0.02)
+    weight = 1 / 301 if rule == "mean" else 1 / 4
+    assert correction == pytest.approx((weight - 1) * LARGE_RUN_SETTINGS.drift_gain, rel=0.02)

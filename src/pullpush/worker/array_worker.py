@@ -233,7 +233,7 @@ class ArrayWorker:
         if is_included:
             self._send_report(WorkerReport("verified", verified_round, waited_seconds=time.monotonic() - stopped_at))
             record_contribution()
-            if self.algorithm.rule != "mean" and self._consensus.has_diverged(self.verified_commit.spread):
+            if not self._is_plain_mean() and self._consensus.has_diverged(self.verified_commit.spread):
                 # The rule clipped the update, but its correction and offset would make the next rounds diverge too.
                 self._consensus.reset()
                 self._correction_files.load_correction(verified_round)
@@ -279,6 +279,10 @@ class ArrayWorker:
         self._vectors = ViewDict({name: getattr(self, name) for name in _VECTOR_NAMES})
         bits = self.config.algorithm.upload_bits
         self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
+
+    def _is_plain_mean(self) -> bool:
+        rule = self.algorithm.rule
+        return rule == "mean" or (rule == "trimmed_mean" and not self.config.byzantine_count)
 
     def _send_report(self, report: WorkerReport) -> None:
         self._thread.run(self._connection.send_report(report))

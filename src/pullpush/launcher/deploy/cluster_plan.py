@@ -18,7 +18,12 @@ from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSet
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
-from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME, load_cluster_file_versions
+from pullpush.launcher.deploy.bundles import (
+    BUNDLES_DIRECTORY_NAME,
+    HOST_FILE_NAME,
+    RUN_ID_FILE_NAME,
+    load_cluster_file_versions,
+)
 from pullpush.launcher.deploy.revocations import (
     find_first_revision,
     find_revoked_workers,
@@ -27,7 +32,7 @@ from pullpush.launcher.deploy.revocations import (
 )
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.topology import get_worker_indices, plan_servers
-from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
+from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME, INDEX_FILE_NAME
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
 from pullpush.transport.credentials import AUTHORITY
@@ -112,6 +117,11 @@ class ClusterPlan:
         if self.servers or self.workers or self.workers_per_host or self.first_port:
             raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
         config = Config.load(template)
+        if (config.credentials_directory / HOST_FILE_NAME).exists():
+            raise ConfigError(
+                f"{template} is a bundle's cluster file, which lacks the run's revocations; use the operator's file, "
+                "or that in the run's archive"
+            )
         document = config.document
         revoked = tuple(sorted(find_revoked_workers(config)))
         _check_revoked_indices(config, is_template=True)
@@ -196,7 +206,10 @@ def _list_workers(version: Config) -> list[tuple[str, int]]:
 def _check_unversioned_archive(config: Config, revoked: Collection[int]) -> None:
     """Raises ConfigError if an earlier release's archive, which kept no versions, has a modified cluster file."""
     timings_path = config.resolve_path(TIMINGS_FILE_NAME)  # `archive` writes it after the cluster file.
-    is_modified = timings_path.exists() and config.path.stat().st_mtime_ns > timings_path.stat().st_mtime_ns
+    tolerance_ns = 0 if config.resolve_path(INDEX_FILE_NAME).exists() else 2 * 10**9  # 0028d99 wrote it just before.
+    is_modified = (
+        timings_path.exists() and config.path.stat().st_mtime_ns > timings_path.stat().st_mtime_ns + tolerance_ns
+    )
     if is_modified and not load_cluster_file_versions(config):
         raise ConfigError(
             f"{config.path} was modified after its archive was written, so the revoked indices {list(revoked)} may "

@@ -139,17 +139,14 @@ def _resume_stream(
     If the stream holds an iterator, its epochs go to `kept_iterators`: dropping one would close that iterator.
     """
     batches: list[Batch] = []
-    has_iterator = any(
-        isinstance(member, Iterator)
-        for part in components
-        if not isinstance(part, DataLoader)
-        for member in _list_members(part)
-    )
+    members = [member for part in components if not isinstance(part, DataLoader) for member in _list_members(part)]
+    has_iterator = any(isinstance(member, Iterator) for member in members)
+    has_lock = any(hasattr(type(member), "acquire") for member in members)  # A kept epoch could hold it forever.
     has_workers = any(isinstance(part, DataLoader) and part.num_workers > 0 for part in components)
 
     def read_fingerprint(source: Iterable[Batch]) -> Fingerprint:
         source = itertools.islice(source, None)
-        if has_iterator and not has_workers:
+        if has_iterator and not (has_workers or has_lock):
             kept_iterators.append(source)
         new_batches = list(itertools.islice(source, 1))
         batches.extend(new_batches)
