@@ -69,12 +69,16 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean, has_grad
 
 
 @pytest.mark.parametrize("first_module", [nn.Identity(), nn.EmbeddingBag(2, 2)])
-def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration(first_module):
+@pytest.mark.parametrize(
+    "activation",
+    [nn.ReLU(), pytest.param(nn.GELU(), marks=pytest.mark.xfail(strict=True, reason="WRONG-78: negative inputs"))],
+)
+def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration(first_module, activation):
     """WRONG-78"""
     layer = nn.BatchNorm1d(8)
     layer.running_mean[1:] = 1
     layer.running_var[0] = 0
-    batch = (1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)).relu()
+    batch = activation(1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True))
     batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 5)
     batch_norm.begin_round(3, 0.1)
     while batch_norm.is_calibrating:
@@ -95,4 +99,16 @@ def test_restarted_worker_does_not_amplify_a_dead_channel_that_fires():
     for step_count in (1, 2):
         assert layer(batch)[:, 0].square().mean().item() == pytest.approx(1, abs=0.01)
         assert not batch_norm.record_steps(step_count)
+    batch_norm.close()
+
+
+def test_small_positive_columns_beside_a_rectified_branch_count_as_data():
+    """WRONG-78"""
+    layer = nn.BatchNorm1d(8)
+    values = torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)
+    batch_norm = FleetBatchNorm(layer, 5)
+    batch_norm.begin_round(1, 0.1)
+    layer(torch.cat([0.5 + 0.05 * values[:, :4].detach(), values[:, 4:].relu()], dim=1))
+    batch_norm.record_steps(5)
+    assert batch_norm.statistics.input_layer_count == 1
     batch_norm.close()

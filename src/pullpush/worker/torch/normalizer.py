@@ -6,6 +6,10 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from pullpush.algorithm.fleet_statistics import SPARSE_DEVIATION_FRACTION
+
+_MAX_DENSE_ZERO_FRACTION = 0.1
+
 
 class Normalizer:
     """Normalizes batches and averages their statistics.
@@ -34,7 +38,7 @@ class Normalizer:
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
         is_trained = inputs.requires_grad and (torch.compiler.is_compiling() or not inputs.is_leaf)
         if self.has_trained_inputs is not None and is_trained and inputs.numel() > 0:
-            self.has_trained_inputs.copy_((inputs >= 0).all())  # Embeddings beside raw columns have both signs.
+            self.has_trained_inputs.copy_(_is_rectified_output(inputs.detach()))
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
         if is_plain or inputs.device != self.mean.device:
@@ -53,6 +57,14 @@ class Normalizer:
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )
         return outputs + inputs * _align_channels(gain * input_scale, inputs)
+
+
+def _is_rectified_output(inputs: Tensor) -> Tensor:
+    """Returns false if a channel can only be raw data: it has negative values, or is small and rarely zero."""
+    channels = inputs.transpose(0, 1).flatten(1).float()
+    deviations = channels.std(1, correction=0)
+    is_dense = (channels == 0).float().mean(1) < _MAX_DENSE_ZERO_FRACTION
+    return (channels >= 0).all() & ~(is_dense & (deviations < SPARSE_DEVIATION_FRACTION * deviations.mean())).any()
 
 
 class _Normalization(torch.autograd.Function):
