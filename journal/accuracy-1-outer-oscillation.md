@@ -46,3 +46,17 @@ At 256 workers the damping never acted. With ACCURACY-1 to 6 fixed, before the l
 ## Tests
 
 `tests/algorithm/test_damping.py`, `tests/server/test_damping.py` and `test_run_on_shards_sorted_by_class_settles`. On real processes, the tester's case now gives 78.7, and 79.2 under `mean`.
+
+## A later failure of the case
+
+After the changes for ACCURACY-2 and 8, the case failed once on real processes: 73.3 against 78.6 under `mean`, with one group of f workers down-weighted. That is the loss of
+ACCURACY-13, not a collapse. Two further real runs gave 76.9 with the new rule and 76.8 with that of 0.2.0, and each lost much of one pair of classes.
+
+| Simulated, seeds 0 to 9 | Mean | Worst |
+|---|--:|--:|
+| The rule of 0.2.0 | 76.7 | 75.0 |
+| With those changes | 76.4 | 71.5 |
+| The same without the tensors' cosine test (seeds 0 to 7) | 76.2 | 71.6 |
+
+The means do not differ by more than their noise, but a worse tail is not ruled out. In the real run, the new test for noise cut the weight of honest workers in 68 rounds, at times to nothing, and their
+classes were the lost ones. It now applies only to shards above the cap. The attack `noise` then costs at most 0.8 more than absence in five simulations.

@@ -60,14 +60,14 @@ The battery's first run of every attack on seeds 3 and 9 showed more collapses. 
 | `scaled-split-shift` | 48.7 | 60.8 | 64.6 | 74.6 |
 | A constant shift, added to their own updates | 28.3 | 58.8 | 14.7 | 80.6 |
 
-- **Noise** was only clipped, and has little bias. A long update that is unrelated to its sender's earlier ones now gets no weight. On real processes, `pullpush demo --task long-tail --seed 6` with that attack rose from 81.3 to 83.6, against 83.5 under `sign-flip`.
+- **Noise** was only clipped, and has little bias. A long update that is unrelated to its sender's earlier ones now gets no weight, if its shard is above the cap ([why](accuracy-1-outer-oscillation.md#a-later-failure-of-the-case)). Before that restriction, on real processes, `pullpush demo --task long-tail --seed 6` with that attack rose from 81.3 to 83.6, against 83.5 under `sign-flip`.
 - **A bias from round 1 on** counted as the shard's usual one. The exemption is now also lost if the shard's deviations persist and the model follows them.
   Their component along the displacement was at most 0.31 in over 100 honest runs, and 0.44 to 1.1 in the collapses on these seeds.
 - **A reversal from mid-run** had to use up 50 rounds of credit. An oracle showed that removing all attackers within two rounds costs nearly nothing, and removing only the largest gains little.
   A CUSUM test now finds the smaller ones, and a jump of the cosine with the previous aggregate finds a shard with about 30% of the data or more.
 
 The state grows by 4 KB per worker. About 70 honest runs with a dominant shard, with step schedules, warm restarts, late joiners and AdamW, lost at most 0.6 points under a prototype.
-An honest worker whose updates are noise of over 2.6 times the (f + 1)-th largest norm, as with a far smaller batch, now gets no weight.
+An honest worker above the cap whose updates are noise of over 2.6 times the (f + 1)-th largest norm, as with a far smaller batch, now gets no weight.
 
 **Still open.** Flipped labels and late reversals cost up to 14 points more than absence, and small changes of the deadline move these runs by up to 10.
 A shard with 67% of the data that flips its labels leaves 7%. It left 49% before [ACCURACY-30](accuracy-30-honest-dominant-shard.md), when the rule also filtered honest shards of that size.

@@ -3,6 +3,9 @@
 import numpy as np
 
 from harness.sketch_fleet import Fleet
+from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
+from pullpush.algorithm.rules.tensor_filter import filter_tensors
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 
@@ -19,6 +22,16 @@ def compute_tensor_factors(round_count, edit_sketches=lambda sketches: None, ten
         )
         factors.append(result.weights[:, -1] * result.weight_fractions.sum() / result.weight_fractions)
     return np.array(factors)
+
+
+def test_honest_worker_at_the_limit_keeps_a_measurable_weight():
+    """OTHER-21"""
+    generator = np.random.default_rng(0)
+    for _ in range(20):
+        state = FilterState(EMPTY_RULE_STATE, 10, tensor_count=2)
+        rounds = generator.standard_normal((60, *state.tensor_sums.shape), np.float32) * np.float32([[1], [1e-6]])
+        factors = [filter_tensors(state, np.arange(10), sketches, np.ones(10), np.ones(10), 1) for sketches in rounds]
+        assert np.min(factors) >= 1e-3
 
 
 def test_worker_beyond_the_limit_keeps_a_measurable_weight():

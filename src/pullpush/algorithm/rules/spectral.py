@@ -21,6 +21,7 @@ from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_
 from pullpush.algorithm.rules.minorities import find_minorities
 from pullpush.algorithm.rules.opposition import filter_opposition
 from pullpush.algorithm.rules.tensor_filter import filter_tensors
+from pullpush.algorithm.shard_weights import compute_weight_cap
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
 NORM_CLIP_FACTOR = 1.25
@@ -35,6 +36,8 @@ NOISE_NORM_RANGE = (1.8, 2.6)
 """The multiples of the (f + 1)-th largest norm at which an update of noise loses none and all of its weight."""
 NOISE_COSINE_RANGE = (0.1, 0.25)
 """The absolute cosines with its sender's recent deviations at which an update counts as noise, and as a signal."""
+NOISE_WEIGHT_RATIO = 1.1
+"""A weight counts as above the cap from this multiple of it, since absent workers shift the cap slightly."""
 TRUST_RECOVERY = 0.02
 """Per round. With instant recovery, a worker could cancel its deviation sums in rounds in which it has no weight."""
 TRUST_SLACK = 1.2
@@ -70,7 +73,7 @@ class SpectralRule(AggregationRule):
             warmup = float(np.interp(capped_fraction, SUPPORT_WARMUP_RANGE, [0, SUPPORT_WARMUP_ROUND_COUNT]))
             max_supported_ratio = MAX_SUPPORTED_RATIO + warmup / (1 + filter_state.aggregate_count)
             projection_factors = compute_projection_factors(filter_state, inputs, group_size, max_shard_weight)
-            noise_trust = _filter_noise(inputs, filter_state, group_size)
+            noise_trust = _filter_noise(inputs, filter_state, group_size, max_shard_weight)
             trust, coverage, is_minority = _compute_trust(
                 inputs, clip_factors, projection_factors, filter_state, group_size, max_supported_ratio
             )
@@ -111,13 +114,15 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
-def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int) -> Doubles:
+def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_shard_weight: float) -> Doubles:
     """Returns a factor on this round's trust. Clipped noise has little bias, but ruins the model at a large weight.
 
     An honest update is long because the model lacks its data, so it repeats the direction of the previous ones.
+    That fails at times, so only shards above the cap are tested.
     """
     norms = np.sqrt(inputs.squared_norms.sum(axis=1))
     losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
+    losses *= inputs.shard_weights > NOISE_WEIGHT_RATIO * compute_weight_cap(inputs.shard_weights, max_shard_weight)
     short_sums = state.worker_rows[inputs.workers, -SKETCH_SIZE - 1 : -1]
     cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches)).sum(axis=1)
     factors: Doubles = 1 - losses * np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
