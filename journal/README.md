@@ -69,6 +69,9 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-25: an overtaken `resume` counted again after a second lost disk](loss-25-overtaken-resume-and-empty-disk.md)
 - [LOSS-26: an old image of the first host committed through SQLite, beside etcd](loss-26-sqlite-beside-etcd.md)
 - [LOSS-27: a growth from one host left a majority of the replicas on it](loss-27-majority-on-the-first-host.md)
+- [LOSS-28: servers without their data directory started the run again](loss-28-missing-data-directory.md)
+- [LOSS-29: a replaced host answered for its replacement](loss-29-replaced-replica-answers.md)
+- [LOSS-30: an edit that replaced every replica started the run again](loss-30-unlisted-rounds.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
 - [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
@@ -87,6 +90,9 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-23: the limits of WRONG-32 ruined Adam under label skew](accuracy-23-adam-limits.md)
 - [ACCURACY-24: a small last batch widened the window for good](accuracy-24-small-last-batch.md)
 - [ACCURACY-25: one large input column made the others look dead](accuracy-25-small-features.md)
+- [ACCURACY-26: Adam lost its steps for rare features](accuracy-26-adam-rare-features.md)
+- [ACCURACY-27: with f = 0, a warm start never learns one worker's new class](accuracy-27-new-class-of-one-worker.md)
+- [ACCURACY-30: a small fleet lost its honest dominant shard](accuracy-30-honest-dominant-shard.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -147,6 +153,28 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-70: a cut-off replica made `export` report damage after `resume`](wrong-70-given-up-records.md)
 - [WRONG-75: a slow resumption left a partial data cache](wrong-75-killed-probe.md)
 - [WRONG-76: a replaced multi-label head passed for another seed](wrong-76-multi-label-head.md)
+- [WRONG-77: an even number of workers made BatchNorm's buffers drift](wrong-77-lower-median.md)
+- [WRONG-78: the order of registration exempted a hidden BatchNorm layer](wrong-78-registration-order.md)
+- [WRONG-79: a later deadline started a new run instead of exporting the last round](wrong-79-final-round-during-export.md)
+- [WRONG-80: `workers` reported a missed deadline for a finished run](wrong-80-overdue-after-final-round.md)
+- [WRONG-81: an exporter reported `no-leader` for a healthy run](wrong-81-reader-ignores-edit.md)
+- [WRONG-82: the leader of a replaced etcd cluster reported an old head](wrong-82-status-from-a-replaced-log.md)
+- [WRONG-83: timings of given-up rounds replaced those of the committed ones](wrong-83-given-up-timings.md)
+- [WRONG-84: `wait` exported a diverged run after a reboot](wrong-84-failed-run-exported.md)
+- [WRONG-85: `check` confirmed settings that the run ignores](wrong-85-check-ignores-round-zero.md)
+- [WRONG-86: after a cleanup, the next night's command returned the previous model](wrong-86-deleted-rounds.md)
+- [WRONG-87: `workers` exited with 0 although its scripts had left the run without a quorum](wrong-87-early-exit.md)
+- [WRONG-88: steps that were assigned to an ArrayWorker were lost](wrong-88-assigned-arrays.md)
+- [WRONG-89: a restart lost a raised quorum, or a run's failure](wrong-89-open-round-state.md)
+- [WRONG-90: a scheduler's checkpoint gave the wrong momentum](wrong-90-scheduled-momentum.md)
+- [WRONG-91: a restart discarded the batches of a queue](wrong-91-skipped-queue.md)
+- [WRONG-95: a deposed leader refused a revocation that its successor applied](wrong-95-refusal-from-a-deposed-leader.md)
+- [WRONG-96: a leader from before `resume` ended current workers](wrong-96-leader-from-before-resume.md)
+- [WRONG-97: a committed contribution was reported as refused](wrong-97-refused-second-upload.md)
+- [WRONG-100: the exporter reported a deleted archive as `archived`](wrong-100-deleted-archive.md)
+- [WRONG-105: a BatchNorm layer of a minority never got statistics](wrong-105-minority-layer.md)
+- [WRONG-106: `set_epoch` missed the sampler inside `sampler=BatchSampler(...)`](wrong-106-nested-sampler.md)
+- [WRONG-107: the capture's variables overrode a wrapper's defaults](wrong-107-capture-environment.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -160,6 +188,8 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-11: edits of a cluster file lost its revocations](security-11-shifted-revocations.md)
 - [SECURITY-12: an edited template gave the revoked machine a certificate](security-12-edited-template.md)
 - [SECURITY-13: two more edits moved a revocation to another machine](security-13-ignored-bundles.md)
+- [SECURITY-14: replacing a worker host during a run moved a later revocation](security-14-shift-during-a-run.md)
+- [SECURITY-15: a bundle as a template readmitted a revoked worker](security-15-bundle-as-template.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
@@ -222,7 +252,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-68: a service that the workers share was killed too early](hang-68-shared-daemon.md)
 - [HANG-69: workers with scaled rates and one floor are refused](hang-69-scaled-rates.md)
 - [HANG-70: a worker that loads its checkpoint in round 1 is refused](hang-70-restart-in-round-1.md)
-- [HANG-71 (open): a checkpoint from round 1 of a warm-up in rounds is refused](hang-71-warm-up-in-rounds.md)
+- [HANG-71: a checkpoint from round 1 of a warm-up in rounds was refused](hang-71-warm-up-in-rounds.md)
 - [HANG-80: on busy cores, damage stayed unrepaired for minutes](hang-80-slow-scrub.md)
 - [HANG-90: handshakes for many slices never finished on busy cores](hang-90-handshake-collapse.md)
 - [HANG-91: the first host started a second run, which stalled the real one](hang-91-second-run-after-growth.md)
@@ -233,6 +263,16 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-96: rounds that one `resume` gave up overtook the next](hang-96-second-resume.md)
 - [HANG-100: a checkpoint from round 2 was refused after a round at a rate of 0](hang-100-zero-rate-checkpoint.md)
 - [HANG-101: an edit of `run.revoked_workers` paused the run at the next failover](hang-101-edited-revocations.md)
+- [HANG-102: ragged batches crashed every restart](hang-102-ragged-batches.md)
+- [HANG-103: a BatchNorm subclass with its own statistics was refused](hang-103-own-statistics.md)
+- [HANG-104: etcd died at its first log line after `ssh` had disconnected](hang-104-closed-log-pipe.md)
+- [HANG-105: an optimizer without a learning rate crashed](hang-105-no-learning-rate.md)
+- [HANG-106: a model that overrides `parameters` crashed](hang-106-overridden-parameters.md)
+- [HANG-107: a restarted worker skipped through a shuffled loader](hang-107-batch-comparison.md)
+- [HANG-108: disks that filled during a snapshot made the run unreadable](hang-108-snapshot-on-full-disk.md)
+- [HANG-120: a decay toward the initial weights was refused](hang-120-decay-toward-anchor.md)
+- [HANG-121: the comparison of a stream's epochs destroyed its state](hang-121-probed-stream.md)
+- [HANG-130: a data cache or reordered draws blocked the resumption](hang-130-refused-resumptions.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
@@ -246,12 +286,14 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-24: the servers of a nested launcher outlived it](other-24-nested-launcher.md)
 - [OTHER-25: with aiohttp 3.14.1, `get_status` reported a healthy leader as unreachable](other-25-false-read-timeouts.md)
 - [OTHER-26: `get_head` raised IndexError when a record vanished](other-26-vanished-record.md)
+- [OTHER-27: infinity stayed in Adam's state](other-27-infinite-state.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
 - [TEST-4: cluster and fault tests did not use the default settings](test-4-pinned-settings.md)
 - [TEST-5: platforms that were never run](test-5-untested-platforms.md)
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
+- [TEST-7: two fault tests expected exactly three contributions](test-7-delivered-before-kill.md)
 - [The open accuracy bugs](accuracy-open.md)
 - [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)
