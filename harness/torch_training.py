@@ -1,6 +1,7 @@
 """Runs PyTorch workers as threads against a local cluster of real server processes."""
 
 import contextlib
+import traceback
 from multiprocessing.pool import ThreadPool
 
 import msgspec
@@ -48,8 +49,16 @@ def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=L
 
 def run_workers(train_worker, worker_count):
     """Calls `train_worker(index)` concurrently and returns the results."""
+
+    def train_or_report(index):
+        try:
+            return train_worker(index)
+        except Exception:
+            traceback.print_exc()  # The others may wait for this worker until the test's timeout.
+            raise
+
     with ThreadPool(worker_count) as pool:  # daemon threads, so that a failed test does not block the exit
-        return pool.map(train_worker, range(worker_count), chunksize=1)
+        return pool.map(train_or_report, range(worker_count), chunksize=1)
 
 
 def read_state_dict(cluster, round_number=None):

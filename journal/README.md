@@ -270,6 +270,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-106: a model that overrides `parameters` crashed](hang-106-overridden-parameters.md)
 - [HANG-107: a restarted worker skipped through a shuffled loader](hang-107-batch-comparison.md)
 - [HANG-108: disks that filled during a snapshot made the run unreadable](hang-108-snapshot-on-full-disk.md)
+- [HANG-109: two threads could define the operator for scripted BatchNorm twice](hang-109-operator-defined-twice.md)
 - [HANG-120: a decay toward the initial weights was refused](hang-120-decay-toward-anchor.md)
 - [HANG-121: the comparison of a stream's epochs destroyed its state](hang-121-probed-stream.md)
 - [HANG-130: a data cache or reordered draws blocked the resumption](hang-130-refused-resumptions.md)

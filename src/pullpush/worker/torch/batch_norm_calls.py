@@ -1,5 +1,6 @@
 """Redirects the `batch_norm` calls of a model's layers in training mode, whatever else their `forward` does."""
 
+import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 from functools import cache, partial
@@ -27,6 +28,7 @@ _MODE_ARGUMENT = 5
 _CALL_PATTERN = "graph({1}):\n  %output = {0}::batch_norm({1})\n  return (%output)"
 _CALL_ARGUMENTS = "%input, %weight, %bias, %mean, %variance, %training, %momentum, %eps, %cudnn"
 
+_operator_lock = threading.Lock()
 _script_handlers: dict[Tensor, Handler] = {}
 """By running mean, which is all that identifies a layer in a TorchScript call."""
 
@@ -174,7 +176,8 @@ def _call_script_method(module: Any, name: str, functions: dict[str, Any], *argu
     """Runs a copy of the method's graph that calls `_normalize_in_script`, since TorchScript cannot be hooked."""
     method = module._c._get_method(name)
     if name not in functions:
-        _define_operator()
+        with _operator_lock:  # `cache` alone would let two threads define it.
+            _define_operator()
         graph = method.inlined_graph
         patterns = (_CALL_PATTERN.format(namespace, _CALL_ARGUMENTS) for namespace in ("aten", "pullpush"))
         rewrite_graph: Any = torch._C._jit_pass_custom_pattern_based_rewrite_graph  # Its type stub is wrong.
