@@ -16,6 +16,10 @@ tests/algorithm/test_tensor_filter.py shows it.
 **A partial fix.** With 32 values per tensor, the largest honest sum often exceeds 1.1 times the (f + 1)-th largest by chance. After round 20, the limit is now 1.6 unless the worker's deviations correlate with their sum.
 On synthetic noise with one small tensor, 0 of 60 runs lose any weight in rounds 21 to 200, against 60 before. `test_uncorrelated_deviations_keep_their_recorded_weight_after_round_20` shows it.
 
+**A regression.** A fault test then found an honest worker with two thirds of its weight in one tensor in round 2. ACCURACY-2's new test rests on a single cosine there.
+On noise for 12 workers and 16 tensors, 69 of 30,000 runs lost weight in that round. That cosine must now exceed 0.8, which leaves 2; round 1 has 11, as before. Of five simulated attacks on a small tensor, one costs 0.14 more.
+`test_single_cosine_that_chance_can_give_costs_no_weight` shows it.
+
 **What remains, and why.**
 
 - The first 20 rounds are unchanged. With the wider limit from round 1 on, a weak attack cost 2.8 points and not 1.9 (ACCURACY-2).

@@ -49,3 +49,14 @@ def test_weak_shift_loses_its_weight_in_round_2():
     """ACCURACY-2. The sum of these deviations is still within its limit then."""
     factors = compute_tensor_factors(5, lambda sketches: sketches[:2].fill(0.6))
     assert factors[1:, :2].max() < 0.2 and factors[:, 2:].mean() > 1
+
+
+def test_single_cosine_that_chance_can_give_costs_no_weight():
+    """OTHER-21"""
+    directions = iter(np.float32([[1, 0], [0.8, 0.6]]))
+
+    def set_direction(sketches):
+        sketches[:, :2] = sketches[0] = 0
+        sketches[0, :2] = 4 * next(directions)
+
+    np.testing.assert_allclose(compute_tensor_factors(2, set_direction)[:, 0], 1, rtol=1e-5)

@@ -23,6 +23,8 @@ MAX_NOISE_COSINE = 4 / np.sqrt(2 * COSINE_ROUND_COUNT * TENSOR_SKETCH_SIZE)
 COSINE_DISTANCE_RANGE = (0.45, 0.6)
 """Of 1 minus that average, as a multiple of the (f + 1)-th smallest: from no weight in the tensor to all of it."""
 MIN_REFERENCE_COSINE = 0.4
+MIN_SINGLE_COSINE = 0.8
+"""In round 2 the average is one cosine. Noise exceeds this with a probability of about 1e-8."""
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
@@ -80,6 +82,8 @@ def filter_tensors(
     cosines = _update_cosines(state, workers, deviations)
     distances = 1 + _MIN_COSINE_DISTANCE - np.maximum(cosines, MIN_REFERENCE_COSINE)
     ceilings = np.interp(distances / np.sort(distances, axis=0)[group_size], COSINE_DISTANCE_RANGE, [0, 1])
+    if state.aggregate_count <= 1:
+        ceilings[cosines < MIN_SINGLE_COSINE] = 1
     deviations *= trust.astype(np.float32)[:, None, None]
     sums *= TENSOR_SUM_DECAY
     # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
