@@ -288,6 +288,7 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-25: with aiohttp 3.14.1, `get_status` reported a healthy leader as unreachable](other-25-false-read-timeouts.md)
 - [OTHER-26: `get_head` raised IndexError when a record vanished](other-26-vanished-record.md)
 - [OTHER-27: infinity stayed in Adam's state](other-27-infinite-state.md)
+- [OTHER-28: a coordinator logged a traceback for a reset handshake](other-28-abandoned-handshake.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)

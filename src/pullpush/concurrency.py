@@ -151,7 +151,11 @@ def create_event_loop() -> asyncio.AbstractEventLoop:
     """Returns a uvloop that does not log a write that races with a connection reset; the request itself raises."""
 
     def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        if not context["message"].startswith("Fatal error on SSL"):
+        message = context["message"]
+        # uvloop leaves the future of a handshake unread if its connection attempt has timed out meanwhile.
+        is_unread = message.startswith("Future exception was never retrieved")
+        is_abandoned = is_unread and isinstance(context.get("exception"), ConnectionResetError)
+        if not (is_abandoned or message.startswith("Fatal error on SSL")):
             loop.default_exception_handler(context)
 
     loop = uvloop.new_event_loop()
