@@ -117,3 +117,20 @@ def test_directory_has_no_head_once_servers_use_its_copy_at_the_same_address(run
         read_head_round(run)
     (copy / "data" / "run.id").write_text("second")
     assert read_head_round(run) == 2
+
+
+def test_directory_has_no_head_after_its_copy_with_later_rounds_was_renamed(run, archive, tmp_path, monkeypatch):
+    copy = shutil.copytree(run, tmp_path / "copy")
+
+    def commit_round(*_, **__):
+        for directory in copy.glob("data/replica-*"):
+            shutil.copytree(archive, directory, dirs_exist_ok=True)
+
+    serve_directory(copy)
+    copy = copy.rename(tmp_path / "trial")
+    assert read_head_round(run) == 5
+    monkeypatch.setattr(host, "_supervise", commit_round)
+    serve_directory(copy)
+    assert read_head_round(copy.rename(tmp_path / "renamed")) == 6
+    with pytest.raises(UnavailableError, match="may have later rounds"):
+        read_head_round(run)

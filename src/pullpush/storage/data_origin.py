@@ -48,9 +48,35 @@ def _list_used_directories(config: Config, host: str) -> list[Path]:
     for name in path.read_bytes().split(b"\0") if path.exists() else ():
         directory = Path(os.fsdecode(name))
         with contextlib.suppress(OSError):
-            if (directory / RUN_ID_FILE_NAME).read_bytes() == path.with_name(RUN_ID_FILE_NAME).read_bytes():
+            if _has_same_run(directory, path.parent):
                 directories.append(directory)
     return directories
+
+
+class OutdatedDirectoryMarker:
+    """Marks the run's other data directories once this one has a later round, since it may be renamed afterwards."""
+
+    def __init__(self, config: Config, host: str) -> None:
+        names = [replica.name for replica in config.get_servers("replica")]
+        self._stores = [Store(config.get_data_directory(name)) for name in names]
+        self._next_rounds: dict[Path, int] = {}
+        with contextlib.suppress(OSError):
+            for directory in _list_used_directories(config, host):
+                if not directory.samefile(config.resolve_path(config.run.data_directory)):
+                    self._next_rounds[directory] = 1 + max(Store(directory / name).find_last_round() for name in names)
+
+    def mark_directories(self) -> None:
+        """Writes the first round that a directory lacks into it, if that round is stored here."""
+        for directory, round_number in list(self._next_rounds.items()):
+            with contextlib.suppress(OSError):
+                if any(store.get_path(round_number, "record").exists() for store in self._stores):
+                    del self._next_rounds[directory]
+                    if _has_same_run(directory, self._stores[0].directory.parent):
+                        write_durably(directory / _LIVE_ROUND_FILE_NAME, [str(round_number).encode()])
+
+
+def _has_same_run(first: Path, second: Path) -> bool:
+    return (first / RUN_ID_FILE_NAME).read_bytes() == (second / RUN_ID_FILE_NAME).read_bytes()
 
 
 def _resolve_addresses(host: str) -> set[str]:

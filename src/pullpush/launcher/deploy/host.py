@@ -31,7 +31,7 @@ from pullpush.launcher.topology import (
     get_worker_name,
 )
 from pullpush.logs import log_event
-from pullpush.storage.data_origin import record_origin
+from pullpush.storage.data_origin import OutdatedDirectoryMarker, record_origin
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
@@ -83,7 +83,11 @@ def run_servers(config: Config, host: str | None) -> None:
             _check_ports(server)
         _claim_data_directory(config)
         record_origin(config, host)
-        _supervise(processes, are_servers=True)
+        marker = OutdatedDirectoryMarker(config, host)
+        try:
+            _supervise(processes, are_servers=True, on_poll=marker.mark_directories)
+        finally:
+            marker.mark_directories()
 
 
 def run_workers(config: Config, host: str | None, command: Sequence[str]) -> None:
