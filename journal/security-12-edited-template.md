@@ -18,7 +18,11 @@ Records name no hosts, so without bundles an edit that kept the worker count pas
 and `archive` copies them. Host names in the records were not taken: they would change the protocol, and make every renamed host a membership change.
 
 An archive that an earlier release wrote holds nothing to compare with. If it has revocations and its cluster file is newer than its timings, it is refused until the
-operator confirms the indices. A copy that loses modification times can cause that refusal, or hide an earlier edit, and so can `archive` of that archive. That remains open.
+operator confirms the indices. A copy that loses modification times can cause that refusal. `archive` of a modified archive hid the edit, and now keeps the time of the timings.
 Revision 0028d99 wrote the cluster file last, so its archives get 2 s of tolerance; the retester of the operator's tools found them refused.
+
+**Open.** Two executions leave the same files. In one, a run of release 0.2.0 has the hosts a and b, revokes worker 1 and is archived; the operator swaps the two entries in the
+archive, and copies it with a tool that resets modification times. In the other, the run has the hosts b and a from the start, and nothing is edited. Worker 1 is b in the
+first and a in the second, and no record names a host. Refusing both would refuse every such archive with a revocation, which the manual names as the template to use.
 
 **Tests.** `tests/cli/test_shifted_revocations.py`.

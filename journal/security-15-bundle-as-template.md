@@ -4,8 +4,10 @@
 
 **Cause.** A bundle has no summary, revocation files or operator's certificate. `init` took the lack of a source for a run without revocations.
 
-**Fix.** `init --template` refuses a file whose credentials have `host.name`. Bundles of release 0.1.0 lack that file.
+**Fix.** `init --template` refuses a file whose credentials have `host.name`. Bundles of release 0.1.0 lack that file, and are recognized by their credentials:
+the authority's certificate without its key, and either no operator's certificate, or an etcd member's without `log-client.pem`. A missing key alone
+would also refuse an operator who keeps the signing keys elsewhere.
 
 **Cost.** None.
 
-**Test.** `test_bundle_is_no_template`.
+**Test.** `test_bundle_is_no_template` and `test_bundle_without_a_host_file_is_no_template`.

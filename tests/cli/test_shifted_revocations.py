@@ -187,6 +187,24 @@ def test_bundle_is_no_template(tmp_path, template):
         create_next_run(tmp_path, template.with_name("bundles") / "127.0.0.1" / "cluster.toml")
 
 
+def test_bundle_without_a_host_file_is_no_template(tmp_path, template):
+    """SECURITY-15. Release 0.1.0 wrote no `host.name`. A host with only etcd has the operator's certificate."""
+    document = Config.load(template).document
+    port = document.servers[0].port
+    member = replace(document.servers[0], name="etcd-0", role="etcd", host="127.0.0.2", peer_port=port + 1)
+    replace(document, servers=(*document.servers, member)).save(template)
+    run_command("init", template)
+    record_revocations(Config.load(template), [1])
+    for host in ("127.0.0.1", "127.0.0.2", "first"):
+        bundle = template.with_name("bundles") / host
+        (bundle / "credentials" / "host.name").unlink()
+        with pytest.raises(ConfigError, match="is a bundle's"):
+            create_next_run(tmp_path, bundle / "cluster.toml")
+    for path in template.parent.glob("credentials/*.key"):  # An operator may keep the signing keys elsewhere.
+        path.unlink()
+    assert create_next_run(tmp_path, template) == {"first", "third", "fourth"}
+
+
 @pytest.fixture
 def unversioned_archive(tmp_path):
     """As an earlier release wrote it, with worker 1 revoked."""
@@ -212,9 +230,19 @@ def test_archive_whose_cluster_file_was_written_last_is_not_taken_for_modified(t
     assert Config.load(tmp_path / "next" / "cluster.toml").revoked_workers == {1}
 
 
-@pytest.mark.xfail(strict=True, reason="SECURITY-12: a copy hides the edit of an earlier release's archive")
 def test_copy_of_an_edited_archive_is_no_template(tmp_path, unversioned_archive):
+    run_command("archive", unversioned_archive, tmp_path / "copy")
+    create_next_run(tmp_path, tmp_path / "copy" / "cluster.toml", "control")
     set_worker_hosts(unversioned_archive / "cluster.toml", HOSTS)
     run_command("archive", unversioned_archive, tmp_path / "copy")
     with pytest.raises(ConfigError, match="undo the edit"):
         create_next_run(tmp_path, tmp_path / "copy" / "cluster.toml")
+
+
+@pytest.mark.xfail(strict=True, reason="SECURITY-12: only modification times show an edit of an old release's archive")
+def test_edited_archive_without_modification_times_is_no_template(tmp_path, unversioned_archive):
+    set_worker_hosts(unversioned_archive / "cluster.toml", HOSTS)
+    for path in unversioned_archive.iterdir():
+        os.utime(path, (0, 0))
+    with pytest.raises(ConfigError, match="undo the edit"):
+        create_next_run(tmp_path, unversioned_archive / "cluster.toml")

@@ -20,7 +20,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
-from pullpush.storage.archive import check_unindexed_archive, write_archive
+from pullpush.storage.archive import check_unindexed_archive, lock_archive, write_archive
 from pullpush.storage.export import check_export_path, write_export
 from pullpush.storage.failure_file import read_failure_file
 from pullpush.storage.sources import RECORD_BATCH_SIZE
@@ -148,19 +148,21 @@ class Client:
         cluster_file = self.config.path if self.config else self._reader.path / CLUSTER_FILE_NAME
         slicing = self._models.get_state().slicing
         store = Store(Path(directory), bypass_page_cache=True)
-        timings = self._reader.get_timings()
-        revoked = self.get_revoked_workers()
-        write_archive(
-            store,
-            self._reader.run_read,
-            slicing,
-            records,
-            timings,
-            cluster_file,
-            self._replay_round,
-            revoked,
-            self.config,
-        )
+        with lock_archive(store.directory):
+            # Another process may have copied later rounds meanwhile.
+            if self._reader.find_last_committed_round()[0] > records[-1].round:
+                records = self._reader.get_committed_records()
+            write_archive(
+                store,
+                self._reader.run_read,
+                slicing,
+                records,
+                self._reader.get_timings(),
+                cluster_file,
+                self._replay_round,
+                self.get_revoked_workers(),
+                self.config,
+            )
         return records[-1]
 
     def _replay_round(self, round_number: int) -> "ModelState":

@@ -3,19 +3,23 @@
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import logging
-from collections.abc import Callable, Collection, Sequence
+import os
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.settings import AUTO, AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, IntegrityError
-from pullpush.files import write_durably
-from pullpush.protocol.records import Commit, Record, RoundTimings
+from pullpush.files import create_directory, write_durably
+from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, resolve_fixed_settings
 from pullpush.storage.blocking_read import ReadRunner
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
 
@@ -38,6 +42,25 @@ class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
     round: int
     model_hash: str
     revoked: tuple[int, ...] = ()
+
+
+@contextlib.contextmanager
+def lock_archive(directory: Path) -> Iterator[None]:
+    """Creates `directory`, and waits until no other process writes to it."""
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        with contextlib.suppress(OSError):  # Some network file systems have no locks.
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                _logger.warning("Waiting for another process that archives to %s", directory)
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        with contextlib.suppress(OSError):  # A forked child would keep the lock after `close`.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
 
 
 def write_archive(
@@ -81,15 +104,30 @@ def write_archive(
     head = records[-1].commit
     index = ArchiveIndex(round=head.round, model_hash=head.model_hash, revoked=tuple(sorted(revoked)))
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
+    manifest = records[0].manifest
+    assert manifest is not None
+    last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, manifest)
     if cluster_file.exists():
-        _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config)
+        _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, manifest)
     _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
     _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number <= index.round])
+    if not last_valid_config and has_modified_cluster_file(cluster_file):  # The copy must show that too.
+        timings_status = cluster_file.with_name(TIMINGS_FILE_NAME).stat()
+        os.utime(store.directory / TIMINGS_FILE_NAME, ns=(timings_status.st_atime_ns, timings_status.st_mtime_ns))
     for record in records:
         if not _is_round_intact(store, slicing, record):
             copy_round(record)
+
+
+def has_modified_cluster_file(cluster_file: Path) -> bool:
+    """Returns whether `cluster_file` is in an archive, and is newer than the timings, which are written after it."""
+    timings_path = cluster_file.with_name(TIMINGS_FILE_NAME)
+    if not (cluster_file.exists() and timings_path.exists()):
+        return False
+    tolerance_ns = 0 if cluster_file.with_name(INDEX_FILE_NAME).exists() else 2 * 10**9  # 0028d99 wrote them first.
+    return cluster_file.stat().st_mtime_ns > timings_path.stat().st_mtime_ns + tolerance_ns
 
 
 def check_archive_index(store: Store) -> None:
@@ -192,16 +230,48 @@ def _is_round_intact(store: Store, slicing: Slicing, record: Record) -> bool:
     return True
 
 
-def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None) -> None:
-    """Copies `source`. If it is invalid, writes `last_valid_config` instead, or else keeps an existing `target`."""
+def _restore_fixed_settings(config: Config, manifest: Manifest) -> Config:
+    """Returns `config` without edits of the settings that round 0 has fixed, or `config` itself if it has none."""
+    stored = manifest.settings
+    run = replace(
+        config.run,
+        rounds=stored.get("run.rounds", config.run.rounds),
+        local_steps=stored.get("run.local_steps", config.run.local_steps),
+    )
+    values = {
+        name: stored[f"algorithm.{name}"]
+        for name, value in msgspec.structs.asdict(config.algorithm).items()
+        if value not in (AUTO, stored.get(f"algorithm.{name}", value))
+    }
+    if run == config.run and not values:
+        return config
+    if (run.min_local_steps or 0) > run.local_steps:
+        run = replace(run, min_local_steps=None)
+    document = replace(config.document, run=run, algorithm=replace(config.algorithm, **values))
+    for name, value in values.items():  # A number in place of "auto" would pass to the runs that use this template.
+        if getattr(AlgorithmSettings(), name) == AUTO:
+            candidate = replace(document, algorithm=replace(document.algorithm, **{name: AUTO}))
+            if resolve_fixed_settings(Config(candidate, config.path))[f"algorithm.{name}"] == value:
+                document = candidate
+    return Config(document, config.path)
+
+
+def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None, manifest: Manifest) -> None:
+    """Copies `source`, without the edits that a run ignores. `last_valid_config` is None if it is in an archive.
+
+    If `source` is invalid, writes `last_valid_config` instead, or else keeps an existing `target`.
+    """
     content = source.read_bytes()
     try:
-        Config.load(source)
+        config = Config.load(source)
         is_valid = source.read_bytes() == content  # An editor may have saved it between the reads.
     except ConfigError:
         is_valid = False
     if not is_valid and last_valid_config:
         last_valid_config.document.save(target)
+    elif last_valid_config and (restored := _restore_fixed_settings(config, manifest)) is not config:
+        _logger.warning("%s changes settings that round 0 has fixed, so %s gets the run's values", source, target)
+        restored.document.save(target)
     elif is_valid or not target.exists():
         write_durably(target, [content])
 

@@ -18,7 +18,7 @@ from pullpush.errors import ConfigError
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
 from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
-from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, SKETCH_SEED_FILE, Identity
+from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
 
 RUN_ID_FILE_NAME = "run.id"
 """Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
@@ -88,6 +88,18 @@ def list_bundles(config: Config) -> list[Bundle]:
         directory = config.resolve_path(parent_name, host)
         bundles.append(Bundle(host, directory, list_worker_credentials(indices), is_for_servers=False))
     return bundles
+
+
+def is_bundle_file(config: Config) -> bool:
+    """Returns whether `config` has the credentials of one host. Release 0.1.0 wrote no HOST_FILE_NAME."""
+    names = {path.name for path in config.credentials_directory.glob("*")}
+    if HOST_FILE_NAME in names:
+        return True
+    if f"{AUTHORITY}.key" in names or f"{AUTHORITY}.pem" not in names:
+        return False
+    # A host whose only server is an etcd member gets the operator's certificate.
+    has_member = any(Identity(member.role, member.name).file_name in names for member in config.get_servers("etcd"))
+    return OPERATOR.file_name not in names or (has_member and ETCD_CLIENT.file_name not in names)
 
 
 def _is_worker_bundle(config: Config, host: str) -> bool:

@@ -20,8 +20,8 @@ from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
 from pullpush.launcher.deploy.bundles import (
     BUNDLES_DIRECTORY_NAME,
-    HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
+    is_bundle_file,
     load_cluster_file_versions,
 )
 from pullpush.launcher.deploy.revocations import (
@@ -32,9 +32,9 @@ from pullpush.launcher.deploy.revocations import (
 )
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
 from pullpush.launcher.topology import get_worker_indices, plan_servers
-from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME, INDEX_FILE_NAME
+from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME, has_modified_cluster_file
 from pullpush.storage.failure_file import FAILURE_FILE_NAME
-from pullpush.storage.store import TIMINGS_FILE_NAME, Store
+from pullpush.storage.store import Store
 from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
@@ -117,7 +117,7 @@ class ClusterPlan:
         if self.servers or self.workers or self.workers_per_host or self.first_port:
             raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
         config = Config.load(template)
-        if (config.credentials_directory / HOST_FILE_NAME).exists():
+        if is_bundle_file(config):
             raise ConfigError(
                 f"{template} is a bundle's cluster file, which lacks the run's revocations; use the operator's file, "
                 "or that in the run's archive"
@@ -205,12 +205,7 @@ def _list_workers(version: Config) -> list[tuple[str, int]]:
 
 def _check_unversioned_archive(config: Config, revoked: Collection[int]) -> None:
     """Raises ConfigError if an earlier release's archive, which kept no versions, has a modified cluster file."""
-    timings_path = config.resolve_path(TIMINGS_FILE_NAME)  # `archive` writes it after the cluster file.
-    tolerance_ns = 0 if config.resolve_path(INDEX_FILE_NAME).exists() else 2 * 10**9  # 0028d99 wrote it just before.
-    is_modified = (
-        timings_path.exists() and config.path.stat().st_mtime_ns > timings_path.stat().st_mtime_ns + tolerance_ns
-    )
-    if is_modified and not load_cluster_file_versions(config):
+    if has_modified_cluster_file(config.path) and not load_cluster_file_versions(config):
         raise ConfigError(
             f"{config.path} was modified after its archive was written, so the revoked indices {list(revoked)} may "
             "name other machines now; if you changed [[workers]], undo the edit. Then copy the file to "

@@ -9,6 +9,8 @@ import msgspec
 from pullpush.errors import IntegrityError
 from pullpush.files import read_checked, write_checked
 from pullpush.protocol.records import NO_RESUMPTION, Resumption
+from pullpush.storage.archive import read_archived_revocations
+from pullpush.storage.store import Store
 
 
 class _Content(msgspec.Struct, frozen=True):
@@ -28,6 +30,9 @@ class OperatorDecisions:
         self._content = _Content()
         with contextlib.suppress(IntegrityError):  # The peers have copies.
             self._content = msgspec.json.decode(read_checked(self._path).data, type=_Content)
+        with contextlib.suppress(IntegrityError):  # The directory may have been restored from an archive.
+            revoked = self.revoked.union(read_archived_revocations(Store(directory)))
+            self._content = msgspec.structs.replace(self._content, revoked=revoked)
 
     @property
     def revoked(self) -> frozenset[int]:
