@@ -29,24 +29,32 @@ At first `resume` waived this condition. `resume` and `reset-etcd` beside hosts 
 replaced rounds. After `resume`, a majority of the members must now vote in the new cluster. A witness needs such a majority too
 ([LOSS-21](loss-21-stale-witness.md)), so the old cluster cannot be one. `resume` alone always had that majority.
 
-## What stays open
+## A replica that forgot the new cluster
 
-The two majorities need not share a machine if the operator has moved a member to a new address while the old host still runs. B must
-then also return with the old cluster file. These two executions give B, C and the old members the same disks, files and messages:
+The two majorities need not share a machine if the operator has moved a member to a new address while the old host still runs. These two
+executions give B, C and the old members the same disks, files and messages:
 
 1. C and two etcd hosts are cut off for an hour. A goes down for good, and B restarts from its own disk. Nothing else has happened.
 2. During that hour the operator replaces one of the two etcd hosts, uses `reset-etcd` and `resume`, and A and B commit rounds. A goes down, and so does the new etcd host. B restarts from an earlier image of its whole machine.
 
-If A answers, its newer log id and cluster file tell the two apart. Without A, in the first, B must count again if a restart during one host's outage is to need no operator. Only dropping the log as a witness would close the
-second, and every crash of a replica during a site's outage would then pause the run. The manual says to stop a host before replacing it.
-The same holds if the old cluster had a single voter after an earlier reset, and B's emptied member joins it.
+This was first recorded as impossible to fix, unless every crash of a replica during a site's outage paused the run. That argument overlooked B's launcher,
+which survives a crash of the replica, and does not survive the restoration of an image.
 
-The file `log-id` is written if the disk allows it. Safety needs only the value in memory, because a restarted replica learns
-it from the peers that prove it current.
+The launcher now gives each start of a replica the same unlinked file. Once the replica is ready, it writes its log id there, and each later one before it
+acknowledges it. A restarted replica begins with that id, and takes the log as a witness only if the file has one. It then knows of every cluster that it
+would know of without the restart. After a restart of the host, it needs one of the other proofs, in both executions.
+
+| Other option | Why not |
+|---|---|
+| The boot id in the file `log-id` | A container's disk can be rolled back within one boot, and an emptied disk would always wait. |
+| A named file in tmpfs | Nothing would delete it, and it outlives a move of the replica to another host and back. |
+
+The file `log-id` is written if the disk allows it. Safety does not depend on it.
 
 ## Cost
 
 After `reset-etcd` with both a replica and an etcd member absent, the run waits for one of them or for `resume`, and even then for most members. `/commit` has a new
-body. Every member asks the replicas for their statuses every 2 s.
+body. Every member asks the replicas for their statuses every 2 s. A restarted `server` waits for an absent replica even if etcd has kept its quorum. With the default
+placement and a whole host absent, it waited before too.
 
-**Test.** `tests/cli/test_etcd_identity.py`. The test of the second execution above is expected to fail.
+**Test.** `tests/cli/test_etcd_identity.py`. `test_replaced_members_that_still_run_*` is the second execution above, with the same launcher and with a new one.

@@ -6,11 +6,11 @@ with two contributors. After the same faults, a failed run was reported as pause
 **Cause.** Replicas keep the [adopted membership](wrong-42-quorum-lost-at-failover.md) and the [failure](hang-5-failure-lost-at-failover.md) in memory. A restarted replica counts again once etcd and any
 one ready peer vouch for it, but etcd had neither value, and that peer can have missed both.
 
-**Fix.** The leader writes each value to etcd before it tells the replicas, and a replica that becomes ready while a peer is absent reads them. Every new leader replaces etcd's values with
-those of the replicas, so a new etcd cluster gets them, and a failure still ends when all replicas stop.
+**Fix.** A replica writes both values to [its launcher's unlinked file](loss-1-two-etcd-clusters.md) before it acknowledges them, and restores them if it becomes ready while a peer is absent.
+Release 0.2.1 kept them in etcd instead, which caused [WRONG-130](wrong-130-ended-failure.md).
 
 **Rejected.** Storing them on the replica's disk does not cover a disk that is lost.
 
-**Cost.** Two new keys in etcd, and one more round trip to it at each change of leader.
+**Cost.** None for a round.
 
 **Test.** tests/cli/test_open_round_state.py.

@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import threading
+import weakref
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from harness.faults import workload
 from harness.faults.instruments import Control, install_instruments
 from pullpush.config import Config
 from pullpush.server.process import run_server
+from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
 
 READ_INTERVAL_SECONDS = 0.15
 
@@ -41,6 +43,9 @@ class ForkedProcess:
         self.launch = launch
         self.control = _CONTEXT.RawValue(Control)
         self._process = None
+        descriptor = os.memfd_create(launch.name)
+        weakref.finalize(self, os.close, descriptor)
+        self._memory_file_path = f"/proc/{os.getpid()}/fd/{descriptor}"
 
     @property
     def pid(self):
@@ -56,7 +61,8 @@ class ForkedProcess:
     def start(self):
         self.kill()
         _CONTEXT.set_forkserver_preload([__name__, "harness.faults.defects"])
-        self._process = _CONTEXT.Process(target=_run_process, args=(self.launch, self.control), daemon=True)
+        arguments = self.launch, self.control, self._memory_file_path
+        self._process = _CONTEXT.Process(target=_run_process, args=arguments, daemon=True)
         self._process.start()
 
     def send_signal(self, number):
@@ -74,7 +80,7 @@ def _exit_with_parent():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _run_process(launch, control):
+def _run_process(launch, control, memory_file_path):
     # When the launching shell exits, the kernel sends SIGHUP and SIGCONT to the stopped members of its job's group.
     os.setpgid(0, 0)
     if launch.namespace_path:
@@ -99,4 +105,5 @@ def _run_process(launch, control):
     elif role == "archiver":
         workload.run_archiver(config)
     else:
+        os.environ[DESCRIPTOR_VARIABLE] = str(os.open(memory_file_path, os.O_RDWR))
         run_server(Config.load(launch.cluster_file), launch.name)

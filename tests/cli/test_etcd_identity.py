@@ -15,6 +15,7 @@ from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.etcd.monitor import QUORUM_TIMEOUT_SECONDS
+from pullpush.launcher.topology import create_server_process
 from pullpush.protocol import routes
 from pullpush.protocol.messages import CommitRequest
 from pullpush.server.commit_log.etcd_keys import HEAD_ID_KEY, encode_base64
@@ -171,8 +172,8 @@ def test_resume_does_not_let_a_minority_of_members_replace_the_log(cluster):
     assert commit_round(cluster) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LOSS-1: replaced etcd hosts still serve an old image")
-def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_cluster_file(cluster):
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_cluster_file(cluster, is_rebooted):
     old_document = cluster.config.document
     resume_beside_paused_hosts(cluster)
     servers = [
@@ -190,6 +191,9 @@ def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_
         cluster.processes[name].kill()
     old_document.save(cluster.config.path)
     continue_etcd_without_wrappers(cluster)
+    if is_rebooted:
+        log_path = cluster.processes["replica-1"].log_path
+        cluster.processes["replica-1"] = create_server_process(cluster.config, "replica-1", log_path)
     assert not is_empty_replica_ready(cluster)
 
 

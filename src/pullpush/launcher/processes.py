@@ -9,7 +9,9 @@ import re
 import secrets
 import signal
 import subprocess
+import tempfile
 import time
+import weakref
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
@@ -130,6 +132,7 @@ class ManagedProcess:
         self._terminated_pids: set[int] = set()
         self._token: str | None = None
         self._log_offset = 0
+        self._inherited_descriptors: list[int] = []
         self._config_error_path: Path | None = None
 
     @property
@@ -148,6 +151,17 @@ class ManagedProcess:
         if self._process and self._process.returncode is None and self._process.poll() is not None:
             _signal_groups([self.pid], signal.SIGKILL)  # The children of a killed wrapper, before its pid is reused.
         return self._process.returncode if self._process else None
+
+    def attach_anonymous_file(self, variable: str) -> None:
+        """Gives every later start the same unlinked file, and its descriptor in `variable`."""
+        if hasattr(os, "memfd_create"):  # It is writable on a full disk.
+            descriptor = os.memfd_create(self.name)
+        else:
+            descriptor, path = tempfile.mkstemp()
+            os.unlink(path)
+        weakref.finalize(self, os.close, descriptor)
+        self._inherited_descriptors.append(descriptor)
+        self.environment[variable] = str(descriptor)
 
     def start(self) -> None:
         """Starts the command, after killing whatever an earlier start left."""
@@ -184,6 +198,7 @@ class ManagedProcess:
                     stderr=log,
                     env={**os.environ, **self.environment, TOKEN_VARIABLE: token},
                     process_group=self._guard.pid,
+                    pass_fds=self._inherited_descriptors,
                 )
             except OSError as error:
                 self.kill()

@@ -12,6 +12,7 @@ from pathlib import Path
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.launcher.processes import ManagedProcess
+from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
 from pullpush.transport.credentials import OPERATOR, Identity
 
 REPLICA_COUNT = 3
@@ -70,7 +71,10 @@ def create_server_process(config: Config, name: str, log_path: Path | None) -> M
         module = "pullpush.launcher.etcd.member"
     command = [sys.executable, "-P", "-m", module, str(config.path), name]
     # With an arena per thread, glibc keeps about 20 MB more in an aggregator and 40 MB more in a replica.
-    return ManagedProcess(name, command, log_path, {"MALLOC_ARENA_MAX": "1"})
+    process = ManagedProcess(name, command, log_path, {"MALLOC_ARENA_MAX": "1"})
+    if config.servers[name].role == "replica":
+        process.attach_anonymous_file(DESCRIPTOR_VARIABLE)
+    return process
 
 
 def get_replica_client_identity(config: Config, member: ServerSpec) -> Identity:

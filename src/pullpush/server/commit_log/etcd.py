@@ -3,12 +3,9 @@
 import asyncio
 import contextlib
 import itertools
-import zlib
 from base64 import b64decode
 from collections.abc import Callable, Set
 from typing import Any
-
-import msgspec
 
 from pullpush.concurrency import start_task
 from pullpush.config import ServerSpec
@@ -22,7 +19,6 @@ from pullpush.server.commit_log.etcd_keys import (
     LEADER_KEY,
     LOG_ID_KEY,
     REVOKED_PREFIX,
-    STATE_KEYS,
     decode_log_id,
     encode_base64,
     encode_log_id,
@@ -31,7 +27,6 @@ from pullpush.server.commit_log.interface import (
     LEASE_SECONDS,
     CommitLog,
     DeposedError,
-    OpenRoundState,
     decode_head,
     encode_head,
     get_head_id,
@@ -60,14 +55,6 @@ def _check_revocations(reply: dict[str, Any]) -> None:
     for entry in reply.get("kvs", []):
         if b64decode(entry["key"]) != REVOKED_PREFIX.encode() + b64decode(entry.get("value", "")):
             raise IntegrityError(f"the revocation {b64decode(entry['key'])!r} is damaged")
-
-
-def _decompress_state(reply: dict[str, Any]) -> bytes:
-    """Returns the JSON under one of STATE_KEYS, or nothing. Raises IntegrityError if it is damaged."""
-    try:
-        return zlib.decompress(b64decode(reply["kvs"][0].get("value", ""))) if "kvs" in reply else b""
-    except zlib.error as error:
-        raise IntegrityError(f"the open round's state is damaged: {error}") from None
 
 
 class EtcdLog(CommitLog):
@@ -173,21 +160,6 @@ class EtcdLog(CommitLog):
             for task in tasks:
                 task.cancel()
 
-    async def read_state(self, state_type: type[OpenRoundState]) -> OpenRoundState | None:
-        reply = await self._post("kv/range", {"key": STATE_KEYS[state_type]}, _decompress_state)
-        content = _decompress_state(reply)
-        return msgspec.json.decode(content, type=state_type) if content else None
-
-    async def write_state(self, epoch: int, state_type: type[OpenRoundState], state: OpenRoundState | None) -> None:
-        content = zlib.compress(msgspec.json.encode(state) if state else b"")
-        await self._put_value(epoch, STATE_KEYS[state_type], encode_base64(content), "the open round's state")
-
-    async def _put_value(self, epoch: int, key: str, value: str, description: str) -> None:
-        put = {"request_put": {"key": key, "value": value}}
-        reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
-        if not reply.get("succeeded"):
-            raise DeposedError(f"the commit log refused {description} from epoch {epoch}")
-
     async def has_members(self, *, is_majority_enough: bool) -> bool:
         entries = (await self._post("cluster/member/list", {}))["members"]
         voter_names = {entry.get("name") for entry in entries if not entry.get("isLearner")}
@@ -196,7 +168,10 @@ class EtcdLog(CommitLog):
         return sum(votes) >= config.get_required_count("etcd") if is_majority_enough else all(votes)
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:
-        await self._put_value(epoch, LOG_ID_KEY, encode_log_id(log_id), "its id")
+        put = {"request_put": {"key": LOG_ID_KEY, "value": encode_log_id(log_id)}}
+        reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
+        if not reply.get("succeeded"):
+            raise DeposedError(f"the commit log refused its id from epoch {epoch}")
         await super().register_id(epoch, log_id)
 
     async def acquire_leadership(self, name: str, lost: Set[str]) -> int | None:

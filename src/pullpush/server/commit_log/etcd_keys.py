@@ -9,7 +9,6 @@ import msgspec
 
 from pullpush.errors import IntegrityError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.messages import AdoptedMembership, RunFailure
 
 
 def encode_base64(value: str | bytes) -> str:
@@ -21,7 +20,6 @@ LEADER_KEY = encode_base64("/pullpush/leader")
 HEAD_KEY = encode_base64("/pullpush/head")
 HEAD_ID_KEY = encode_base64("/pullpush/head-id")
 LOG_ID_KEY = encode_base64("/pullpush/log-id")
-STATE_KEYS = {AdoptedMembership: encode_base64("/pullpush/membership"), RunFailure: encode_base64("/pullpush/failure")}
 REVOKED_PREFIX = "/pullpush/revoked/"
 
 

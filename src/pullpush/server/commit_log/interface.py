@@ -3,21 +3,16 @@
 import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Set
-from typing import TypeVar
 
 import msgspec
 
 from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.messages import AdoptedMembership, RunFailure
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
 MAX_HEAD_BYTES = 1_500_000
 """etcd refuses a request of more than 1.5 MiB. Only round 0's record, with the tensors' names, can be that large."""
-
-OpenRoundState = TypeVar("OpenRoundState", AdoptedMembership, RunFailure)
-"""What replicas keep in memory about the open round. A witness has a copy for those that restart."""
 
 
 class DeposedError(PullPushError):
@@ -62,14 +57,6 @@ class CommitLog(ABC):
 
     async def read_witness_head(self, log_id: LogId) -> Record | None:
         """Returns the newest head on a majority of the listed etcd members, or None unless they have `log_id`."""
-        return None
-
-    async def read_state(self, state_type: type[OpenRoundState]) -> OpenRoundState | None:
-        """Returns the last value of `write_state` for `state_type`, if this log is a witness."""
-        return None
-
-    async def write_state(self, epoch: int, state_type: type[OpenRoundState], state: OpenRoundState | None) -> None:
-        """Replaces the value of `state_type`, if this log is a witness. Raises DeposedError unless `epoch` leads."""
         return None
 
     async def has_members(self, *, is_majority_enough: bool) -> bool:

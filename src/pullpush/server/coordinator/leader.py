@@ -68,7 +68,7 @@ class Leader:
         """Tells the replicas first: workers exit at the announcement, so a successor could not reproduce the cause."""
         term = self.term
         failure = RunFailure(term.run.head.commit.id, term.run.generation, reason)
-        await term.log.write_state(term.epoch, RunFailure, failure)
+        await term.check_leadership()
         await term.replicas.call_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, lambda _: failure)
         self.collector.failure = reason
         self.collector.send_announcement()

@@ -13,13 +13,12 @@ from msgspec.structs import replace
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
-from pullpush.concurrency import gather_all, wait_for_future
+from pullpush.concurrency import wait_for_future
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS
 from pullpush.protocol.membership import FileVersion, Membership
-from pullpush.protocol.messages import AdoptedMembership, RunFailure
 from pullpush.protocol.records import (
     FORMAT_VERSION,
     AttemptId,
@@ -129,12 +128,6 @@ async def recover_run(
         _logger.warning("the commit log has another head; restoring round %d from the replicas", head.round)
     if head != logged or head != view.find_majority_head():
         await commit_record(config, log, replicas, epoch, logged, head, view.log_id)
-    await gather_all(
-        [  # The log may be new, or have values that ended when all replicas stopped.
-            log.write_state(epoch, AdoptedMembership, view.adopted_membership),
-            log.write_state(epoch, RunFailure, view.find_failure(head)),
-        ]
-    )
     if not is_registered:  # Only now does the log hold every exposed round, as a witness must.
         await log.register_id(epoch, view.log_id)
     source.head = head

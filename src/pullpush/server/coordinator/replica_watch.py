@@ -58,7 +58,7 @@ class ReplicaWatch:
         if term.membership == stored.membership:
             return
         adopted = AdoptedMembership(stored.sequence + 1, term.membership)
-        await term.log.write_state(term.epoch, AdoptedMembership, adopted)
+        await term.check_leadership()
         replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
         replica_sets = term.get_replica_sets(term.run.membership)
         with contextlib.suppress(TimeoutError):

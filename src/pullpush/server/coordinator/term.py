@@ -6,7 +6,7 @@ from pullpush.config import Config
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets
-from pullpush.server.commit_log.interface import CommitLog
+from pullpush.server.commit_log.interface import CommitLog, DeposedError
 from pullpush.server.coordinator.recovery import RunState
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.storage.replica_source import ReplicaSource
@@ -47,6 +47,11 @@ class Term:
     def get_replica_sets(self, membership: Membership) -> ReplicaSets:
         """Returns the replicas that must store a round with `membership`."""
         return ReplicaSets.from_names(self.run.membership.replicas, membership.replicas)
+
+    async def check_leadership(self) -> None:
+        """Raises DeposedError if this term has a successor."""
+        if not await self.log.is_leading(self.epoch):
+            raise DeposedError(f"epoch {self.epoch} has ended")
 
     def knows_head(self, status: ReplicaStatus) -> bool:
         """Returns whether a replica's head is one that this term has passed or is committing."""

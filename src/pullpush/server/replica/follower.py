@@ -8,6 +8,8 @@ import time
 from collections.abc import Awaitable, Callable, Set
 from typing import NoReturn, TypeVar
 
+from msgspec.structs import replace
+
 from pullpush.concurrency import TRANSIENT_ERRORS, race, start_task
 from pullpush.config import Config
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
@@ -24,6 +26,7 @@ from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
+from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
 from pullpush.server.stored_replicas import StoredReplicas
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
@@ -60,7 +63,9 @@ class Follower:
         self._head_marker = HeadMarker(service.config, service.name)
         self._stored_replicas = StoredReplicas(service)
         self._loaded_at = 0.0
-        self._log_id = read_log_id(self._store.directory) if log.is_witness else NO_LOG_ID
+        self._volatile_file = VolatileStateFile()
+        volatile_id = state.log_id if (state := self._volatile_file.state) else NO_LOG_ID
+        self._log_id = max(read_log_id(self._store.directory), volatile_id) if log.is_witness else NO_LOG_ID
         log.cluster_id = self._log_id.cluster_id
         self._proven_sets: ReplicaSets | None = None
         self._proposal = MembershipProposal(self._store.directory, service.config)
@@ -74,7 +79,7 @@ class Follower:
         self.problem: str | None = "starting"
         self._sqlite_problem: str | None = None
         self.damage: str | None = None
-        self.failure: RunFailure | None = None
+        self._failure: RunFailure | None = None
         self._adopted_membership: AdoptedMembership | None = None
 
     def get_status(self) -> ReplicaStatus:
@@ -96,7 +101,7 @@ class Follower:
             dropped_generations=self.decisions.dropped_generations,
             revoked=self.decisions.revoked,
             log_id=self._log_id,
-            failure=self.failure,
+            failure=self._failure,
             adopted_membership=self._adopted_membership,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
@@ -115,6 +120,19 @@ class Follower:
         """Keeps `adopted`, unless it has a newer one."""
         if self._adopted_membership is None or adopted.sequence >= self._adopted_membership.sequence:
             self._adopted_membership = adopted
+            self._write_volatile_state()
+
+    def adopt_failure(self, failure: RunFailure) -> None:
+        """Keeps `failure` until all replicas stop."""
+        self._failure = failure
+        self._write_volatile_state()
+
+    def _write_volatile_state(self) -> None:
+        """Only a ready replica creates the state. One that is not ready acknowledges nothing but a log id."""
+        if self.is_ready:
+            self._volatile_file.write_state(VolatileState(self._log_id, self._failure, self._adopted_membership))
+        elif state := self._volatile_file.state:
+            self._volatile_file.write_state(replace(state, log_id=self._log_id))
 
     def _report_problem(self, problem: str) -> None:
         if problem != self.problem:
@@ -190,7 +208,8 @@ class Follower:
         except UnavailableError as error:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
         await self._fetch_rule_state(view)
-        self.failure = view.find_failure(chain.head) or self.failure
+        if failure := view.find_failure(chain.head):
+            self.adopt_failure(failure)
         if view.adopted_membership:
             self.adopt_membership(view.adopted_membership)
         if self._sqlite_problem:  # It still copies the peers' rounds, so that its disk names the run's replicas.
@@ -198,7 +217,9 @@ class Follower:
             return
         if self.is_ready:
             return
-        witness_head = logged if is_witnessed else None
+        # Without the volatile state, this replica may have adopted a newer log, and lost that with its disk.
+        state = self._volatile_file.state
+        witness_head = logged if is_witnessed and state else None
         if not self.get_status().is_resumed:
             if missing_proof := find_missing_proof(view, witness_head):
                 raise UnavailableError(missing_proof)
@@ -206,13 +227,14 @@ class Follower:
                 await self._stored_replicas.check_hosts(view)
             if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return
-        if witness_head and view.list_absent():  # The ready peers may have missed these.
-            self.failure = await self._log.read_state(RunFailure) or self.failure
-            if adopted := await self._log.read_state(AdoptedMembership):
-                self.adopt_membership(adopted)
+        if state and witness_head and view.list_absent():  # The ready peers may have missed these.
+            self._failure = view.find_failure(chain.head) or state.failure
+            if state.adopted_membership:
+                self.adopt_membership(state.adopted_membership)
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
+        self._write_volatile_state()
         self.problem = None
         chain.changed.notify()
 
@@ -365,6 +387,7 @@ class Follower:
                     await asyncio.to_thread(write_log_id, self._store.directory, log_id)
                     self._log_id = log_id
                     self._log.cluster_id = log_id.cluster_id
+                    self._write_volatile_state()
 
         await asyncio.shield(start_task(store_log_id()))
 

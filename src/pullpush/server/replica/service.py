@@ -155,7 +155,7 @@ class Replica(Service):
         await self._require_ready(None)
         if self._chain.head_round > failure.head_id.round:
             raise RefusedError("conflict", f"round {failure.head_id.round + 1} is committed")
-        self._follower.failure = failure
+        self._follower.adopt_failure(failure)
         return True
 
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:

@@ -1,0 +1,43 @@
+"""State that outlives a replica's process, but not its launcher. See journal/loss-1-two-etcd-clusters.md.
+
+It is in an unlinked file, so unlike a disk it cannot return with older content.
+"""
+
+import contextlib
+import os
+import zlib
+
+import msgspec
+
+from pullpush.protocol.log_id import LogId
+from pullpush.protocol.messages import AdoptedMembership, RunFailure
+
+DESCRIPTOR_VARIABLE = "PULLPUSH_VOLATILE_STATE_FD"
+
+
+class VolatileState(msgspec.Struct, frozen=True):
+    """What a replica has acknowledged, and what a single ready peer may have missed."""
+
+    log_id: LogId
+    failure: RunFailure | None
+    adopted_membership: AdoptedMembership | None
+
+
+class VolatileStateFile:
+    """The launcher's descriptor in DESCRIPTOR_VARIABLE. `state` is None if it is absent, empty or partly written."""
+
+    def __init__(self) -> None:
+        self._descriptor = int(os.environ.get(DESCRIPTOR_VARIABLE, -1))
+        self.state: VolatileState | None = None
+        with contextlib.suppress(OSError, zlib.error):
+            content = os.pread(self._descriptor, os.fstat(self._descriptor).st_size, 0)
+            self.state = msgspec.json.decode(zlib.decompress(content), type=VolatileState)
+
+    def write_state(self, state: VolatileState) -> None:
+        """Replaces the content. An interrupted or failed write leaves no valid state, never the previous one."""
+        if state != self.state:
+            self.state = state
+            content = zlib.compress(msgspec.json.encode(state))
+            with contextlib.suppress(OSError):
+                os.ftruncate(self._descriptor, 0)
+                os.pwrite(self._descriptor, content, 0)
