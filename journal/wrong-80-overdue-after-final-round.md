@@ -8,8 +8,14 @@ restarted, and waited for the stopped servers.
 
 **Fix.** A worker that has verified the final round leaves a file for its launcher. `workers` then restarts nothing, and checks no deadline.
 It ends the scripts that lack the final model once no leader has answered for five to ten minutes; the first version gave 7 for such a straggler, as the
-retester of the core showed. A host of only stragglers still cannot know. A script that leaves its loop before the final round gives no such evidence.
+retester of the core showed.
 
-**Cost.** None.
+A host of only stragglers had no such file, so it gave 7, or waited forever without a deadline. `workers` now keeps a `/finished` request open at each coordinator. A script that has closed its `Worker` is not ended.
 
-**Test.** `tests/cli/test_work_after_final_round.py`.
+**Not taken.** A file written when the worker hears the announcement misses a script that is still loading its data. Polling misses servers that stop within the interval.
+
+**Limit.** A host that is cut off from before the final round until the servers stop receives the same bytes as one whose servers died before that round. The manual promises 7 for the second, so both get it, and the message says that no leader answered.
+
+**Cost.** Each coordinator holds one more connection for each worker host, and answers it every 30 s.
+
+**Test.** `tests/cli/test_work_after_final_round.py`, and `test_host_without_the_final_model_*` in `tests/cli/test_host_outcomes.py`.

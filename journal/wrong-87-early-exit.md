@@ -6,9 +6,15 @@
 
 **Rejected.** Failing for every early exit would break a host that leaves on purpose, which `Worker.close` allows.
 
-**Fix.** `workers` exits with 6 if the leader says that the run is unfinished, and the other hosts have fewer workers than the quorum. If they have enough,
-its code is still 0, also if they leave too: a host cannot see that, and `status` names the missing workers.
+**Fix.** `workers` exits with 6 if the leader says that the run is unfinished, and that fewer workers than the quorum remain. The first version counted them from the host's own cluster file.
+It missed other hosts that had left and revocations during the run, and skipped the check if the host's first worker was revoked. `workers` now reports each exit to all coordinators with `/leave`,
+and the leader counts. A worker can report only itself, and counts again once it subscribes.
 
-**Cost.** None.
+**Not taken.** Counting connected workers would give 6 while other hosts are still starting. Waiting for a further commit would block a host that leaves before the others start.
 
-**Test.** `test_workers_fails_if_its_scripts_leave_a_run_that_needs_them`.
+**Open.** Coordinators keep nothing on disk, so one that restarts takes a host that has left for one that has yet to start. Storing exits would let workers cause writes to the commit log.
+If no leader answers for 10 s, the code is 0 too, because the run may have finished. In both cases the run pauses, and `status` says so.
+
+**Cost.** One request to each coordinator for each early exit, repeated at the end, and up to 10 s without a leader.
+
+**Tests.** `test_workers_fails_if_its_scripts_leave_a_run_that_needs_them`, and `tests/cli/test_host_outcomes.py`, which has the expected failure.

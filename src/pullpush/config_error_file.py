@@ -17,6 +17,7 @@ from pathlib import Path
 CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
 CONTRIBUTION_SUFFIX = ".contributed"
 FINAL_ROUND_SUFFIX = ".finished"
+CLOSED_SUFFIX = ".closed"
 PID_SUFFIX = ".worker-pid"
 ENDED_TOKENS_SUFFIX = ".ended-tokens"
 TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
@@ -48,6 +49,7 @@ def record_worker_pid() -> None:
     if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
         _exit_if_replaced(Path(path))
         with contextlib.suppress(OSError):
+            Path(path).with_suffix(CLOSED_SUFFIX).unlink(missing_ok=True)
             Path(path).with_suffix(PID_SUFFIX).write_text(str(os.getpid()))
         _exit_if_replaced(Path(path))
 
@@ -72,6 +74,11 @@ def record_contribution() -> None:
 def record_final_round() -> None:
     """Tells the launcher that this process has the final model, so that it needs no server to confirm the run's end."""
     _create_marker_file(FINAL_ROUND_SUFFIX)
+
+
+def record_close() -> None:
+    """Tells the launcher that this process needs no server until it calls `record_worker_pid` again."""
+    _create_marker_file.__wrapped__(CLOSED_SUFFIX)
 
 
 @functools.cache

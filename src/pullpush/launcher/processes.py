@@ -16,6 +16,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.config_error_file import (
+    CLOSED_SUFFIX,
     CONFIG_ERROR_FILE_VARIABLE,
     CONTRIBUTION_SUFFIX,
     ENDED_TOKENS_SUFFIX,
@@ -168,7 +169,7 @@ class ManagedProcess:
         self.kill()
         if self._config_error_path:
             self._config_error_path.unlink(missing_ok=True)
-            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX):
+            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, CLOSED_SUFFIX):
                 self._config_error_path.with_suffix(suffix).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
@@ -275,11 +276,18 @@ class ManagedProcess:
 
     def has_contributed(self) -> bool:
         """Returns whether a round includes work of the latest start. Requires `collect_config_errors`."""
-        return self._config_error_path is not None and self._config_error_path.with_suffix(CONTRIBUTION_SUFFIX).exists()
+        return self._has_marker_file(CONTRIBUTION_SUFFIX)
 
     def has_final_model(self) -> bool:
         """Returns whether the latest start has verified the final round. Requires `collect_config_errors`."""
-        return self._config_error_path is not None and self._config_error_path.with_suffix(FINAL_ROUND_SUFFIX).exists()
+        return self._has_marker_file(FINAL_ROUND_SUFFIX)
+
+    def needs_servers(self) -> bool:
+        """Returns whether the command runs, and has neither the final model nor a closed Worker."""
+        return self.get_exit_code() is None and not (self.has_final_model() or self._has_marker_file(CLOSED_SUFFIX))
+
+    def _has_marker_file(self, suffix: str) -> bool:
+        return self._config_error_path is not None and self._config_error_path.with_suffix(suffix).exists()
 
     def read_config_error(self) -> str | None:
         """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""

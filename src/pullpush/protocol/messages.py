@@ -66,6 +66,15 @@ class JoinReply(Struct, frozen=True):
     membership: Membership
 
 
+class LeaveReply(Struct, frozen=True):
+    """Leader to the launcher of a worker that has exited and is not restarted."""
+
+    head: Commit
+    remaining_count: int
+    """The workers that are not revoked and have not left, connected or not."""
+    quorum: int
+
+
 class ContributionHeader(Struct, frozen=True, kw_only=True):
     """Worker to aggregator, identical in every slice of one contribution."""
 

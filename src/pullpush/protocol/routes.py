@@ -12,6 +12,7 @@ from pullpush.protocol.messages import (
     CommitRequest,
     Introduction,
     JoinReply,
+    LeaveReply,
     PrepareReply,
     PrepareRequest,
     ReducePlan,
@@ -20,6 +21,9 @@ from pullpush.protocol.messages import (
     RunStatus,
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
+
+FINISHED_TIMEOUT_SECONDS = 30.0
+"""How long a coordinator holds a FINISHED request before it answers False."""
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -70,6 +74,8 @@ STORED_REPLICAS = MessageRoute[None, dict[str, Record]]("stored-replicas", ("rep
 SUBSCRIBE = Route("subscribe", _WORKER)
 JOIN = MessageRoute[AttemptId | None, JoinReply]("join", _WORKER)
 ANNOUNCEMENT = MessageRoute[None, Announcement]("announcement", _WORKER)
+FINISHED = MessageRoute[None, bool]("finished", _WORKER)
+LEAVE = MessageRoute[None, LeaveReply]("leave", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)

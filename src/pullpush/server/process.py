@@ -29,10 +29,13 @@ _RESERVED_DESCRIPTORS = 64
 
 
 def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> None:
-    """Raises ConfigError if the server cannot hold one connection for each worker that it serves."""
+    """Raises ConfigError if the server cannot hold one connection for each worker and launcher that it serves."""
     server = config.servers[name]
-    worker_counts = {"coordinator": config.worker_count, "aggregator": config.worker_sites.count(server.site)}
-    required_count = worker_counts.get(server.role, 0) + 2 * len(config.servers) + _RESERVED_DESCRIPTORS
+    peer_counts = {
+        "coordinator": config.worker_count + len({group.host for group in config.document.workers}),
+        "aggregator": config.worker_sites.count(server.site),
+    }
+    required_count = peer_counts.get(server.role, 0) + 2 * len(config.servers) + _RESERVED_DESCRIPTORS
     if max_descriptors < required_count:
         raise ConfigError(
             f"{name} needs at least {required_count} file descriptors, but the hard limit is {max_descriptors}; "

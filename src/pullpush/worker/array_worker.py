@@ -15,7 +15,7 @@ from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
-from pullpush.config_error_file import record_contribution, record_final_round, record_worker_pid
+from pullpush.config_error_file import record_close, record_contribution, record_final_round, record_worker_pid
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -132,6 +132,7 @@ class ArrayWorker:
     def close(self) -> None:
         """Leaves the run. The others continue without this worker."""
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
+        record_close()
 
     def begin_round(self) -> Round | None:
         """Sets `tensors` to the start of the open round and returns it. Raises RunFailedError if the run failed.
@@ -227,6 +228,8 @@ class ArrayWorker:
         self.milestones["sealed"] = self._committed.downloader.sealed_at
         self.milestones["committed"] = self._connection.opened_at
         self.milestones["verified"] = time.monotonic()
+        if self.verified_commit.is_final:  # A loop that counts its rounds does not call `begin_round` again.
+            record_final_round()
 
         # Report: the leader stores these durations with the round's timings.
         verified_round = self.verified_commit.round

@@ -19,7 +19,7 @@ from pullpush.launcher.deploy.bundles import (
     list_server_credentials,
     list_worker_credentials,
 )
-from pullpush.launcher.deploy.leader_probe import OverdueMonitor, check_early_exit, is_worker_needed
+from pullpush.launcher.deploy.leader_probe import CoordinatorLink, OverdueMonitor, is_worker_needed
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
@@ -109,7 +109,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     overdue_monitor = OverdueMonitor(config.path, indices)
 
     def has_finished() -> bool:
-        return any(process.has_final_model() for process in processes.values())
+        return link.is_run_finished or any(process.has_final_model() for process in processes.values())
 
     def should_restart(name: str) -> bool:
         try:
@@ -122,28 +122,28 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
 
     def check_deadline() -> None:
         if not has_finished():
+            for name, process in processes.items():
+                if process.get_exit_code() == 0:
+                    link.report_exit(indices_by_name[name])
             overdue_monitor.poll()
             return
-        # A script with the final model may work on after the servers have stopped. Any other would wait for them.
-        stragglers = [
-            process
-            for process in processes.values()
-            if process.get_exit_code() is None and not process.has_final_model()
-        ]
+        # A script may work on after its loop, while the servers are stopped. Any other would wait for them.
+        stragglers = [process for process in processes.values() if process.needs_servers()]
         if stragglers and overdue_monitor.is_leader_gone():
             stop_processes(stragglers)
 
     state_directory = select_worker_state_directory(config)
-    with hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"):
+    with (
+        hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"),
+        contextlib.closing(CoordinatorLink(config, indices)) as link,
+    ):
         for process in processes.values():
             process.collect_config_errors(state_directory)
         _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
-    if config_errors:
-        raise config_errors[0]
-    if not has_finished():
-        with contextlib.suppress(ConfigError):  # An invalid edit, which the run ignores.
-            config = Config.load(config.path)
-        check_early_exit(config, indices)
+        if config_errors:
+            raise config_errors[0]
+        if not has_finished():
+            link.check_early_exit()
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:

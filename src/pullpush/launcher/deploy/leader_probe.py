@@ -8,16 +8,20 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from pullpush.client.operations import call_leader
+from pullpush.concurrency import LoopThread, gather_all, maintain_tasks, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, CrashLoopError, OverdueError, RefusedError, RunFailedError, UnavailableError
 from pullpush.logs import log_event
 from pullpush.protocol import routes
-from pullpush.protocol.messages import Announcement
+from pullpush.protocol.messages import Announcement, LeaveReply
 from pullpush.protocol.records import Commit
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 
 OVERDUE_INTERVAL_SECONDS = 300.0
+_LEAVE_TIMEOUT_SECONDS = 10.0
+_RECONNECT_SECONDS = 0.5
 
 
 class _RevokedError(RunFailedError):
@@ -34,15 +38,87 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
     return not (head and head.is_final)
 
 
-def check_early_exit(config: Config, indices: Sequence[int]) -> None:
-    """Raises CrashLoopError if the run is unfinished, and has no quorum without the exited workers `indices`."""
-    remaining_count = config.worker_count - len(config.revoked_workers.union(indices))
-    with contextlib.suppress(_RevokedError):
-        if remaining_count < config.quorum and (head := _read_head(config.path, indices[0])) and not head.is_final:
+class CoordinatorLink:
+    """Waits for the final round and reports exits, on a background thread. `indices` are the host's workers.
+
+    The operator may stop the servers right after the final round, before any script of this host has seen it.
+    """
+
+    def __init__(self, config: Config, indices: Sequence[int]) -> None:
+        self.is_run_finished = False
+        self._indices = indices
+        self._reported_indices: set[int] = set()
+        self._thread = LoopThread()
+        try:
+            self._thread.run(self._connect(config))
+        except BaseException:
+            self._thread.close()
+            raise
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._thread.close(self._transport.close)
+
+    def report_exit(self, index: int) -> None:
+        """Tells the coordinators once that worker `index` has left the run. Does not block."""
+        if index not in self._reported_indices:
+            self._reported_indices.add(index)
+            self._thread.submit(self._send_leave(index))
+
+    def check_early_exit(self) -> None:
+        """Raises CrashLoopError if the run is unfinished, and has no quorum now that this host's workers have left."""
+        reply = None
+        with contextlib.suppress(TimeoutError):
+            for index in self._indices:
+                reply = self._thread.run(asyncio.wait_for(self._send_leave(index), _LEAVE_TIMEOUT_SECONDS)) or reply
+        if reply and not reply.head.is_final and reply.remaining_count < reply.quorum:
+            with contextlib.suppress(_RevokedError):
+                _read_head_as_any_worker(self._transport.config.path, self._indices)  # Raises if the run has failed.
             raise CrashLoopError(
-                f"this host's workers exited with code 0 before the run ended, after round {head.round}, which leaves "
-                f"{remaining_count} workers for a quorum of {config.quorum}; let the script's loop run to its end"
+                f"this host's workers exited with code 0 before the run ended, after round {reply.head.round}, which "
+                f"leaves {reply.remaining_count} workers for a quorum of {reply.quorum}; let the script's loop run to "
+                "its end"
             )
+
+    async def _connect(self, config: Config) -> None:
+        self._transport = Transport(config, Identity("worker", str(self._indices[0])))
+        start_task(self._transport.follow_config())
+        start_task(maintain_tasks(self._list_coordinators, self._wait_for_final_round))
+
+    def _list_coordinators(self) -> list[str]:
+        return [server.name for server in self._transport.config.get_servers("coordinator")]
+
+    async def _wait_for_final_round(self, name: str) -> None:
+        while not self.is_run_finished:
+            with contextlib.suppress(UnavailableError, RefusedError):
+                idle_seconds = 2 * routes.FINISHED_TIMEOUT_SECONDS
+                if await self._transport.call(name, routes.FINISHED, None, idle_seconds=idle_seconds):
+                    self.is_run_finished = True
+                    log_event("the run has finished", "info")
+                continue
+            await asyncio.sleep(_RECONNECT_SECONDS)
+
+    async def _send_leave(self, index: int) -> LeaveReply | None:
+        """Calls every coordinator until the leader has answered. Returns None if it refuses, as after a revocation."""
+        transport = Transport(self._transport.config, Identity("worker", str(index)))
+        replies: list[LeaveReply | None] = []
+
+        async def call_coordinator(name: str) -> None:
+            try:
+                replies.append(await transport.call(name, routes.LEAVE, None, idle_seconds=STATUS_TIMEOUT_SECONDS))
+            except RefusedError:
+                replies.insert(0, None)
+            except UnavailableError:
+                pass
+
+        try:
+            while True:
+                await gather_all(map(call_coordinator, self._list_coordinators()))
+                if replies:
+                    return replies[-1]
+                await asyncio.sleep(_RECONNECT_SECONDS)
+        finally:
+            await transport.close()
 
 
 class OverdueMonitor:
@@ -67,10 +143,11 @@ class OverdueMonitor:
             if finish_by is None or datetime.now(UTC) < finish_by:
                 self._has_previous_head = False
                 return
-            head = self._read_head_as_any_worker()
+            head = _read_head_as_any_worker(self._cluster_file, self._indices)
             if self._has_previous_head and head == self._previous_head:
+                problem = "no round was committed" if head else "no leader said whether the run has finished"
                 raise OverdueError(
-                    f"run.finish_by = {finish_by.isoformat()} has passed, and no round was committed in "
+                    f"run.finish_by = {finish_by.isoformat()} has passed, and {problem} in "
                     f"{OVERDUE_INTERVAL_SECONDS:g} s; to resume, set a later one and start the workers again"
                 )
             self._has_previous_head = True
@@ -80,7 +157,8 @@ class OverdueMonitor:
         """Returns whether no leader has answered two checks, OVERDUE_INTERVAL_SECONDS apart."""
         if self._begin_check():
             with contextlib.suppress(_RevokedError):
-                self._unanswered_count = 0 if self._read_head_as_any_worker() else self._unanswered_count + 1
+                head = _read_head_as_any_worker(self._cluster_file, self._indices)
+                self._unanswered_count = 0 if head else self._unanswered_count + 1
         return self._unanswered_count >= 2
 
     def _begin_check(self) -> bool:
@@ -90,11 +168,12 @@ class OverdueMonitor:
             self._checked_at = time.monotonic()
         return is_due
 
-    def _read_head_as_any_worker(self) -> Commit | None:
-        for index in self._indices[:-1]:
-            with contextlib.suppress(_RevokedError):
-                return _read_head(self._cluster_file, index)
-        return _read_head(self._cluster_file, self._indices[-1])
+
+def _read_head_as_any_worker(cluster_file: Path, indices: Sequence[int]) -> Commit | None:
+    for index in indices[:-1]:
+        with contextlib.suppress(_RevokedError):
+            return _read_head(cluster_file, index)
+    return _read_head(cluster_file, indices[-1])
 
 
 def _read_head(cluster_file: Path, index: int) -> Commit | None:

@@ -11,7 +11,7 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
 from pullpush.config import ClusterFile, Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
+from pullpush.protocol.messages import Announcement, JoinReply, LeaveReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
@@ -70,6 +70,8 @@ class Coordinator(Service):
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
+        self.add_message_route(routes.FINISHED, self._handle_finished)
+        self.add_message_route(routes.LEAVE, self._handle_leave)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
@@ -255,6 +257,17 @@ class Coordinator(Service):
 
     async def _handle_announcement(self, call: Call, _: None) -> Announcement:
         return self._get_leader().collector.get_announcement(self._authorize_worker(call))
+
+    async def _handle_finished(self, call: Call, _: None) -> bool:
+        """Answers a revoked worker too, since its launcher may have others."""
+        return await self._subscriptions.wait_for_final_round(routes.FINISHED_TIMEOUT_SECONDS)
+
+    async def _handle_leave(self, call: Call, _: None) -> LeaveReply:
+        """A standby records the exit before it declines to answer."""
+        self._subscriptions.exited_workers.add(self._authorize_worker(call))
+        term = self._get_leader().term
+        remaining = set(range(term.config.worker_count)) - term.run.revoked - self._subscriptions.exited_workers
+        return LeaveReply(term.run.head.commit, len(remaining), term.config.quorum)
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:
         if self._leader or not self._is_elected:

@@ -31,6 +31,8 @@ class Subscriptions:
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
+        self.exited_workers: set[int] = set()
+        """Those whose launcher has reported their exit since they last subscribed."""
         self._version = 0
         self._announced = Signal()
 
@@ -38,6 +40,12 @@ class Subscriptions:
         """Sends the current announcement to every worker: nil without a leader."""
         self._version += 1
         self._announced.notify()
+
+    async def wait_for_final_round(self, timeout_seconds: float) -> bool:
+        """Returns whether this coordinator announces the final round within `timeout_seconds`."""
+        return await self._announced.wait_until(
+            lambda: (leader := self._get_leader()) and leader.term.run.head.commit.is_final, timeout_seconds
+        )
 
     async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
         """Streams announcements and receives reports until the subscription ends."""
@@ -48,6 +56,7 @@ class Subscriptions:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
+        self.exited_workers.discard(worker)
         self._notify_leader()
         try:
             with contextlib.suppress(OSError):

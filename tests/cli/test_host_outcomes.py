@@ -1,0 +1,97 @@
+"""`workers` reports the run's outcome although its own scripts did not train to the end."""
+
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import pullpush
+from harness.clusters import start_array_cluster
+from pullpush.config import Config, RunSettings, WorkerGroup
+from pullpush.errors import CrashLoopError
+from pullpush.launcher.deploy import leader_probe
+from pullpush.launcher.deploy.host import run_workers
+from tests.cli.commands import wait_until
+from tests.cli.test_deployed_outcomes import wait_for_round_zero
+
+TENSORS = {"weight": np.zeros(3, np.float32)}
+SCRIPT = """
+import pathlib, sys, time, numpy, pullpush
+directory = pathlib.Path(sys.argv[1])
+def create_worker():
+    return pullpush.ArrayWorker({"weight": numpy.zeros(3, "float32")})
+exec(sys.argv[2])
+(directory / "started").touch()
+while not (directory / "stopped").exists():
+    time.sleep(0.05)
+time.sleep(float(sys.argv[3]))
+(directory / "completed").touch()
+"""
+
+
+def assign_hosts(cluster, hosts):
+    wait_for_round_zero(cluster)
+    document = cluster.config.document
+    workers = tuple(WorkerGroup(host=host, site=document.workers[0].site) for host in hosts)
+    replace(document, workers=workers).save(cluster.config.path)
+    return Config.load(cluster.config.path)
+
+
+FORGOTTEN_EXIT = pytest.mark.xfail(strict=True, reason="WRONG-87: coordinators keep the exited workers in memory")
+
+
+@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=FORGOTTEN_EXIT)])
+def test_host_whose_exit_leaves_no_quorum_fails_after_another_has_left(tmp_path, has_restart):
+    """WRONG-87"""
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
+        config = assign_hosts(cluster, "abc")
+        run_workers(config, "a", ["true"])
+        pullpush.ArrayWorker(TENSORS, config.path, index=0).close()  # It returns, and may only have crashed now.
+        run_workers(config, "b", ["true"])
+        if has_restart:
+            cluster.stop()
+            cluster.start()
+            wait_for_round_zero(cluster)
+        with pytest.raises(CrashLoopError, match="leaves 1 workers for a quorum of 2"):
+            run_workers(config, "c", ["true"])
+
+
+@pytest.mark.parametrize(("hosts", "revoked_index"), [("abc", 2), ("aab", 0)])
+def test_early_exit_counts_the_revocations_of_the_run(tmp_path, hosts, revoked_index):
+    """WRONG-87"""
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
+        config = assign_hosts(cluster, hosts)
+        with pullpush.Client(config.path) as client:
+            client.revoke(revoked_index)
+        with pytest.raises(CrashLoopError, match="leaves 1 workers for a quorum of 2"):
+            run_workers(config, "a", ["true"])
+
+
+@pytest.mark.parametrize(
+    ("statement", "needs_servers"),
+    [("pass", True), ("create_worker().begin_round()", True), ("create_worker().close()", False)],
+)
+def test_host_without_the_final_model_knows_that_the_run_has_finished(tmp_path, monkeypatch, statement, needs_servers):
+    """WRONG-80. Only a script that would wait for the stopped servers is ended."""
+    events = []
+    monkeypatch.setattr(leader_probe, "log_event", lambda message, *_: events.append(message))
+    run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
+    with ThreadPoolExecutor() as executor, start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
+        config = assign_hosts(cluster, "ab")
+        command = [sys.executable, "-c", SCRIPT, str(tmp_path), statement, "60" if needs_servers else "2"]
+        result = executor.submit(run_workers, config, "b", command)
+        try:
+            wait_until((tmp_path / "started").exists)
+            with pullpush.ArrayWorker(TENSORS, config.path, index=0) as worker:
+                worker.finish_round(worker.begin_round().local_steps, 1.0)
+            wait_until(lambda: "the run has finished" in events, 60)
+            cluster.stop()
+            replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
+            monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
+        finally:
+            (tmp_path / "stopped").touch()
+        result.result()
+    assert (tmp_path / "completed").exists() != needs_servers
