@@ -4,7 +4,7 @@
 
 **Cause.** A bundle has no summary, revocation files or operator's certificate. `init` took the lack of a source for a run without revocations.
 
-**Fix.** `init --template` refuses a file whose credentials have `host.name`. Bundles of release 0.1.0 lack that file, and are recognized by their credentials:
+**Fix.** `init --template` refuses a file whose credentials have `host.name` and no `ca.key` ([HANG-131](hang-131-operator-on-a-host.md)). Bundles of release 0.1.0 lack that file, and are recognized by their credentials:
 the authority's certificate without its key, and either no operator's certificate, or an etcd member's without `log-client.pem`. A missing key alone
 would also refuse an operator who keeps the signing keys elsewhere.
 

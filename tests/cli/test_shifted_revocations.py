@@ -205,6 +205,29 @@ def test_bundle_without_a_host_file_is_no_template(tmp_path, template):
     assert create_next_run(tmp_path, template) == {"first", "third", "fourth"}
 
 
+def test_operator_directory_that_received_a_bundle_is_a_template(tmp_path, template):
+    """HANG-131"""
+    record_revocations(Config.load(template), [1])
+    shutil.copytree(template.with_name("bundles") / "127.0.0.1", template.parent, dirs_exist_ok=True)
+    assert create_next_run(tmp_path, template) == {"first", "third", "fourth"}
+
+
+@pytest.mark.parametrize("is_run_file_a_link", [False, True])
+def test_symbolic_link_as_a_template_keeps_the_revocations(tmp_path, template, is_run_file_a_link):
+    """SECURITY-16"""
+    record_revocations(Config.load(template), [1])
+    if is_run_file_a_link:
+        template.symlink_to(template.rename(tmp_path / "shared.toml"))
+    (tmp_path / "latest.toml").symlink_to("night/cluster.toml")
+    assert create_next_run(tmp_path, tmp_path / "latest.toml") == {"first", "third", "fourth"}
+
+
+def test_version_in_the_credentials_directory_is_no_template(tmp_path, template):
+    """SECURITY-16"""
+    with pytest.raises(ConfigError, match="is in a credentials directory"):
+        create_next_run(tmp_path, template.with_name("credentials") / "cluster-file-version-1.toml")
+
+
 @pytest.fixture
 def unversioned_archive(tmp_path):
     """As an earlier release wrote it, with worker 1 revoked."""

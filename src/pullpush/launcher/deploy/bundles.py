@@ -93,10 +93,10 @@ def list_bundles(config: Config) -> list[Bundle]:
 def is_bundle_file(config: Config) -> bool:
     """Returns whether `config` has the credentials of one host. Release 0.1.0 wrote no HOST_FILE_NAME."""
     names = {path.name for path in config.credentials_directory.glob("*")}
+    if f"{AUTHORITY}.key" in names or names.isdisjoint({HOST_FILE_NAME, f"{AUTHORITY}.pem"}):
+        return False
     if HOST_FILE_NAME in names:
         return True
-    if f"{AUTHORITY}.key" in names or f"{AUTHORITY}.pem" not in names:
-        return False
     # A host whose only server is an etcd member gets the operator's certificate.
     has_member = any(Identity(member.role, member.name).file_name in names for member in config.get_servers("etcd"))
     return OPERATOR.file_name not in names or (has_member and ETCD_CLIENT.file_name not in names)

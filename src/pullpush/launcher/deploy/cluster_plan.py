@@ -95,8 +95,8 @@ class ClusterPlan:
         """A run that succeeds ends before its deadline, so the same time of day then means that of the next night."""
         finish_by = parse_finish_by(text, datetime.now(UTC))
         if self.template and is_time_of_day(text) and Config.load(self.template).run.finish_by == finish_by:
-            directory = self.template.parent
-            if (directory / SUMMARY_FILE_NAME).exists() or Store(directory).rounds_directory.is_dir():
+            parents = [path.parent for path in _list_link_paths(self.template)]
+            if any((path / SUMMARY_FILE_NAME).exists() or Store(path).rounds_directory.is_dir() for path in parents):
                 finish_by = parse_finish_by(text, finish_by)
         print(f"The run's finish_by is {finish_by.isoformat(timespec='seconds')}", file=sys.stderr)
         return finish_by
@@ -116,24 +116,8 @@ class ClusterPlan:
     def _load_template(self, template: Path) -> ClusterFile:
         if self.servers or self.workers or self.workers_per_host or self.first_port:
             raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
-        config = Config.load(template)
-        if is_bundle_file(config):
-            raise ConfigError(
-                f"{template} is a bundle's cluster file, which lacks the run's revocations; use the operator's file, "
-                "or that in the run's archive"
-            )
-        document = config.document
-        revoked = tuple(sorted(find_revoked_workers(config)))
-        _check_revoked_indices(config, is_template=True)
-        run_worker_count = find_run_worker_count(config) if revoked else 0
-        if config.worker_count < run_worker_count and not _load_newest_bundle(config, run_worker_count):
-            raise ConfigError(
-                f"{template} has fewer workers than its run, so the revoked indices {list(revoked)} may name other "
-                f"machines now; {_SHIFT_REMEDY}"
-            )
-        if revoked:
-            _check_unversioned_archive(config, revoked)
-            _check_ambiguous_revocations(config, revoked)
+        document = Config.load(template).document
+        revoked = tuple(sorted(set().union(*map(_read_template_revocations, _list_link_paths(template)))))
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
                 remark = f", and set run.revoked_workers = {list(revoked)} in the copy" if revoked else ""
@@ -160,6 +144,38 @@ class ClusterPlan:
                 for host in hosts
             ),
         )
+
+
+def _list_link_paths(path: Path) -> list[Path]:
+    """Returns `path`, which must exist, and each target in its chain of symbolic links. The run may be beside any."""
+    return [path, *_list_link_paths(path.parent / path.readlink())] if path.is_symlink() else [path]
+
+
+def _read_template_revocations(template: Path) -> tuple[int, ...]:
+    """Returns the revoked workers of the run beside `template`. Raises ConfigError if they are uncertain."""
+    config = Config.load(template)
+    if is_bundle_file(config):
+        raise ConfigError(
+            f"{template} is a bundle's cluster file, which lacks the run's revocations; use the operator's file, "
+            "or that in the run's archive"
+        )
+    if template.with_name(f"{AUTHORITY}.pem").exists() and template.match(CLUSTER_FILE_VERSION_NAME.format("*")):
+        raise ConfigError(
+            f"{template} is in a credentials directory, from which the run's revocations cannot be found; use the "
+            "operator's cluster file, after restoring [[workers]] in it from this version if you edited them"
+        )
+    revoked = tuple(sorted(find_revoked_workers(config)))
+    _check_revoked_indices(config, is_template=True)
+    run_worker_count = find_run_worker_count(config) if revoked else 0
+    if config.worker_count < run_worker_count and not _load_newest_bundle(config, run_worker_count):
+        raise ConfigError(
+            f"{template} has fewer workers than its run, so the revoked indices {list(revoked)} may name other "
+            f"machines now; {_SHIFT_REMEDY}"
+        )
+    if revoked:
+        _check_unversioned_archive(config, revoked)
+        _check_ambiguous_revocations(config, revoked)
+    return revoked
 
 
 def _check_earlier_run_is_absent(config: Config) -> None:
