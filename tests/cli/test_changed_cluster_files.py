@@ -120,3 +120,16 @@ def test_outdated_leader_leads_again_if_the_coordinator_with_the_newer_file_cann
     wait_for_message(cluster, "variant", "lower run.revision")
     wait_for_leader(cluster, lambda status: status.leader == "coordinator-0" and status.head)
     assert commit_round(cluster) == 3
+
+
+def test_check_uses_the_default_quorum_that_the_run_keeps_after_workers_were_added(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9), worker_count=8) as cluster:
+        read_head(cluster)
+        [group] = cluster.config.document.workers
+        workers = (group, replace(group, site="b", count=1), replace(group, site="c", count=1))
+        for quorum, expected_quorum in ((None, 6), (4, 4)):
+            run = replace(cluster.config.run, quorum=quorum)
+            config = save_variant(cluster, "operator.toml", workers=workers, run=run)
+            assert config.quorum == 4
+            messages = " ".join(finding.message for finding in run_checks(config))
+            assert f"2 workers for a quorum of {expected_quorum}" in messages

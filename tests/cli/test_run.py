@@ -260,3 +260,17 @@ def test_run_never_overwrites_foreign_files(tmp_path):
     (tmp_path / "model.safetensors").write_text("precious")
     assert "has model.safetensors" in run_pullpush(*get_arguments(tmp_path), expected_code=2).stderr
     assert (tmp_path / "model.safetensors").read_text() == "precious"
+
+
+def test_backup_with_a_numeric_suffix_is_not_a_successor(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    directory = select_default_directory("run", {}, "8h")
+    directory.mkdir(parents=True)
+    LaunchRecord(options={}, started_at=0, finish_by="8h").save(directory)
+    run = RunSettings(rounds=4, finish_by=datetime(2020, 1, 1, tzinfo=UTC))
+    with LocalCluster.create(directory, run, worker_count=1):
+        shutil.copytree(directory, f"{directory}-20270109")
+        assert select_default_directory("run", {}, "9h") == directory
+        assert select_default_directory("run", {}, "8h").name == f"{directory.name}-2"
+        shutil.copytree(directory, f"{directory}-2")
+        assert select_default_directory("run", {}, "8h").name == f"{directory.name}-3"

@@ -355,3 +355,16 @@ def test_exported_run_gets_a_successor_after_its_rounds_were_deleted(tmp_path, m
     for name in ("data/replica-0", "data/replica-1", "data", "summary.json"):
         shutil.move(directory / name, tmp_path)
         assert select_default_directory("run", LaunchRecord.load(directory).options, None).name == f"{directory.name}-2"
+
+
+def test_pending_export_does_not_replace_the_next_run_once_its_deadline_has_passed(tmp_path, monkeypatch):
+    write_script(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    run_pullpush("run", "--finish-by", "1h", *RUN_ARGUMENTS[1:])
+    [directory] = tmp_path.glob("runs/*")
+    record = replace(LaunchRecord.load(directory), is_export_pending=True)
+    record.save(directory)
+    assert select_default_directory("run", record.options, "1h").name == directory.name
+    config = Config.load(directory / "cluster.toml")
+    replace(config.document, run=replace(config.run, finish_by=datetime(2020, 1, 1, tzinfo=UTC))).save(config.path)
+    assert select_default_directory("run", record.options, "1h").name == f"{directory.name}-2"

@@ -1,6 +1,7 @@
 """An archive is either complete or reported as incomplete, and a second `archive` repairs it."""
 
 import os
+import shutil
 import time
 
 import pytest
@@ -135,3 +136,20 @@ def test_archive_changes_no_other_directory(archive, tmp_path):
             with pytest.raises(ConfigError, match=message):
                 client.archive(directory)
     assert read_files(tmp_path) == expected_files
+
+
+def test_rounds_that_remain_from_another_archive_are_not_exported(archive, tmp_path):
+    shorter, model = tmp_path / "shorter", tmp_path / "model.safetensors"
+    other = shutil.copytree(archive, tmp_path / "other")
+    truncate_history(other, 2)
+    Store(other).write_timings(Store(other).read_timings()[:2])
+    run_command("archive", other, shorter)
+    shutil.copytree(shorter, archive, dirs_exist_ok=True)
+    assert read_json("export", archive, "-o", model)["round"] == 6  # An earlier copy of the same history is harmless.
+    model.unlink()
+    fork_history(shorter, read_records(shorter), 1)
+    shutil.copytree(shorter, archive, dirs_exist_ok=True)
+    for options in ([], ["--round", 6]):
+        with pytest.raises(IntegrityError, match=r"round 3 does not follow that of round 2.*another archive"):
+            run_command("export", archive, "-o", model, *options)
+    assert read_json("export", archive, "-o", model, "--round", 2)["round"] == 2

@@ -38,6 +38,7 @@ def init(
     plan = ClusterPlan(
         servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
     )
+    is_repeated = cluster_file.exists()
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model)
     bundles = write_bundles(config)
@@ -54,6 +55,8 @@ def init(
         "  pullpush server cluster.toml                        (server hosts)",
         "  pullpush workers cluster.toml -- python train.py    (worker hosts)",
     ]
+    if is_repeated and config.run.quorum is None:
+        lines[0] += " (a started run keeps a higher default)"
     for host, directory in worker_directories.items():
         lines.append(f"{host} has both roles; run its workers from {directory}, as another user than its servers")
     document = {"cluster_file": str(config.path), "bundles": directories, "worker_bundles": worker_directories}

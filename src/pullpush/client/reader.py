@@ -13,7 +13,7 @@ from pullpush.concurrency import RETRY_SECONDS, LoopThread, race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
-from pullpush.storage.archive import check_archive_index
+from pullpush.storage.archive import check_archive_index, check_descent_from_index
 from pullpush.storage.data_origin import has_foreign_data, is_data_copy, is_data_outdated, record_live_head
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.failure_file import remove_outdated_failure_file
@@ -212,6 +212,7 @@ class RunReader:
                 raise head_error
         else:  # The intact rounds of a damaged or incomplete archive stay readable by number.
             last_round = self.stores[0].find_last_round()
+            check_descent_from_index(self.stores[0], min(round_number, last_round))
         if not 0 <= round_number <= last_round:
             raise ConfigError(f"round {round_number} is not committed; the rounds are 0 to {last_round}")
         return operator.index(round_number)

@@ -66,6 +66,14 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
         """The number of workers, revoked ones included."""
         return sum(count for _, count in self.site_runs)
 
+    def select_next_quorum(self, proposed: "Membership") -> int:
+        """Returns the quorum after adopting `proposed`. A default never falls, though its formula can."""
+        # Release 0.1.0 did not store whether a quorum is the default.
+        is_upgrade_with_workers = self.file_version is None and proposed.worker_count > self.worker_count
+        if proposed.has_default_quorum and (self.has_default_quorum or is_upgrade_with_workers):
+            return max(proposed.quorum, self.quorum)
+        return proposed.quorum
+
     def compute_shard_checksum(self) -> int:
         """Returns a number that changes with `shard_sizes`."""
         return zlib.crc32(msgspec.msgpack.encode(list(map(float, self.shard_sizes))))

@@ -21,6 +21,7 @@ from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import create_directory, write_durably
 from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, resolve_fixed_settings
 from pullpush.storage.blocking_read import ReadRunner
+from pullpush.storage.sources import check_parent
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
@@ -131,7 +132,7 @@ def has_modified_cluster_file(cluster_file: Path) -> bool:
 
 
 def check_archive_index(store: Store) -> None:
-    """Raises IntegrityError if `store` has an index, but not the round that it names."""
+    """Raises IntegrityError if `store` has an index, but not the round that it names, or unrelated later ones."""
     if (index := _read_index(store)) is None:
         return
     if (last_round := store.find_last_round()) < index.round:
@@ -140,6 +141,22 @@ def check_archive_index(store: Store) -> None:
         )
     if store.read_record(index.round).commit.model_hash != index.model_hash:
         raise IntegrityError(f"round {index.round} in {store.directory} does not match {INDEX_FILE_NAME}; {_REMEDY}")
+    check_descent_from_index(store, last_round)
+
+
+def check_descent_from_index(store: Store, round_number: int) -> None:
+    """Raises IntegrityError if `round_number` is after the round of an intact index, and does not descend from it."""
+    index = None
+    with contextlib.suppress(IntegrityError):
+        index = _read_index(store)
+    for number in range(index.round if index else round_number, round_number):
+        try:
+            check_parent(store.read_record(number).commit, store.read_record(number + 1).commit)
+        except IntegrityError as error:
+            raise IntegrityError(
+                f"{error}; {store.directory / INDEX_FILE_NAME} ends at round {index.round}, so later rounds may remain "
+                "from another archive; copy each archive to an empty directory"
+            ) from None
 
 
 def check_unindexed_archive(store: Store, head: Record) -> None:

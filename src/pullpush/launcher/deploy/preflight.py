@@ -25,6 +25,7 @@ from pullpush.launcher.initial_model import check_initial_model
 from pullpush.protocol import routes
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.layout import Layout
+from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.placement import choose_slice_count
@@ -64,7 +65,8 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         heads = [status.head for status in health.replicas.values() if status.head]
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
-        findings = [*check_placement(config, head.revoked if head else ()), *check_certificates(config, now)]
+        findings = check_placement(config, head.revoked, head.membership) if head else check_placement(config)
+        findings += check_certificates(config, now)
         findings += [Finding("error", "placement", problem) for problem in member_problems]
         manifest = None
         if head:
@@ -93,8 +95,11 @@ def check_deadline(config: Config, health: ServerHealth, now: datetime) -> Itera
             yield Finding("warning", "deadline", message)
 
 
-def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Finding]:
+def check_placement(
+    config: Config, revoked: Collection[int] = (), committed: Membership | None = None
+) -> list[Finding]:
     """Reports hosts with both roles, and what the loss of one site would stop, which takes three sites to avoid."""
+    quorum = committed.select_next_quorum(Membership.from_config(config)) if committed else config.quorum
     revoked = config.revoked_workers.union(revoked)
     site_sizes = Counter(site for index, site in enumerate(config.worker_sites) if index not in revoked)
     sites = sorted({*site_sizes, *(server.site for server in config.servers.values())})
@@ -114,12 +119,12 @@ def check_placement(config: Config, revoked: Collection[int] = ()) -> list[Findi
                 if len(remaining_hosts) == 1 < len({server.host for server in servers}):
                     problems.append("replicas on one host (2 needed)")
         remaining_count = site_sizes.total() - site_sizes[site]
-        if remaining_count < config.quorum:
-            problems.append(f"{remaining_count} workers for a quorum of {config.quorum}")
-        elif remaining_count - 2 * config.byzantine_count < config.quorum and site in site_sizes:
+        if remaining_count < quorum:
+            problems.append(f"{remaining_count} workers for a quorum of {quorum}")
+        elif remaining_count - 2 * config.byzantine_count < quorum and site in site_sizes:
             message = (
                 f"losing site {site} leaves {remaining_count} workers, and the filter may leave out "
-                f"{2 * config.byzantine_count}; run.quorum = {config.quorum} may then be out of reach"
+                f"{2 * config.byzantine_count}; run.quorum = {quorum} may then be out of reach"
             )
             findings.append(Finding("warning", "placement", message))
         if problems:

@@ -1,5 +1,6 @@
 """The output directory of a local run that has no `--output-directory`."""
 
+import contextlib
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Any
 import msgspec
 
 from pullpush.config import CLUSTER_FILE_NAME, Config
+from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
 from pullpush.inspection.console import print_message
 from pullpush.inspection.summary import is_summary_final
@@ -20,13 +22,33 @@ _RUNS_DIRECTORY = Path("runs")
 def select_default_directory(command_name: str, options: Mapping[str, Any], finish_by: str | None) -> Path:
     """Returns the directory of the newest run with these options, or the next one if that run has ended."""
     name = f"{command_name}-{compute_hash(msgspec.json.encode(options, order='sorted'))[:8]}"
-    suffixes = [path.name.removeprefix(f"{name}-") for path in _RUNS_DIRECTORY.glob(f"{name}-*")]
-    number = max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=1)
-    directory = _RUNS_DIRECTORY / (name if number == 1 else f"{name}-{number}")
+    number = _find_newest_number(name)
+    directory = _get_directory(name, number)
     if not _has_ended(directory, finish_by):
         return directory
     print_message(f"The run in {directory} has ended, so this is a new run; --output-directory reopens that one")
-    return _RUNS_DIRECTORY / f"{name}-{number + 1}"
+    while _get_directory(name, number).exists():
+        number += 1
+    return _get_directory(name, number)
+
+
+def _get_directory(name: str, number: int) -> Path:
+    return _RUNS_DIRECTORY / (name if number == 1 else f"{name}-{number}")
+
+
+def _find_newest_number(name: str) -> int:
+    """Returns the highest number of a directory that is not a copy, such as a dated backup, of a lower-numbered one."""
+    suffixes = [path.name.removeprefix(f"{name}-") for path in _RUNS_DIRECTORY.glob(f"{name}-[1-9]*")]
+    newest_number = 1
+    start_times: set[float] = set()
+    for number in sorted({1, *(int(suffix) for suffix in suffixes if suffix.isdecimal())}):
+        with contextlib.suppress(ConfigError, OSError):  # Only the newest run's record must be readable.
+            if record := LaunchRecord.load(_get_directory(name, number)):
+                if record.started_at in start_times:
+                    continue
+                start_times.add(record.started_at)
+        newest_number = number
+    return newest_number
 
 
 def _has_ended(directory: Path, finish_by: str | None) -> bool:
@@ -42,5 +64,5 @@ def _has_ended(directory: Path, finish_by: str | None) -> bool:
     if not (is_export_final or has_stored_final_round(config)):  # An exported run's rounds may have been deleted.
         return is_overdue
     # The last round can commit during the export for a missed deadline.
-    needs_export = record.is_export_pending or (is_export_final is False and not is_overdue)
-    return not needs_export or bool(record.list_changed_inputs())
+    needs_export = record.is_export_pending or is_export_final is False
+    return is_overdue or not needs_export or bool(record.list_changed_inputs())

@@ -97,7 +97,8 @@ class LocalRun:
             raise
         except KeyboardInterrupt:
             is_pending = self._record.is_export_pending
-            print_message(f"Stopping; {'the same command resumes the run' if is_pending else 'the model is exported'}")
+            advice = "the same command resumes the run" + (" before its --finish-by" if self._record.finish_by else "")
+            print_message(f"Stopping; {advice if is_pending else 'the model is exported'}")
             raise
         finally:
             stop_processes(workers)

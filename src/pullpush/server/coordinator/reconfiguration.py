@@ -28,10 +28,7 @@ def plan_membership(committed: Membership, view: ReplicaView) -> MembershipPlan:
     if added_indices := set(proposed.revoked_workers).difference(committed.revoked_workers):
         revoked_workers = tuple(index for index in proposed.revoked_workers if index not in added_indices)
         adopted = msgspec.structs.replace(adopted, revoked_workers=revoked_workers)
-    # The formula can fall as workers are added. Release 0.1.0 did not store whether a quorum is the default.
-    is_upgrade_with_workers = committed.file_version is None and proposed.worker_count > committed.worker_count
-    if proposed.has_default_quorum and (committed.has_default_quorum or is_upgrade_with_workers):
-        adopted = msgspec.structs.replace(adopted, quorum=max(proposed.quorum, committed.quorum))
+    adopted = msgspec.structs.replace(adopted, quorum=committed.select_next_quorum(proposed))
     if version is None and adopted != committed:
         return MembershipPlan(
             committed,
