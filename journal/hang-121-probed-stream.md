@@ -13,4 +13,4 @@ stream with both an open file and a lock, so a stream with a lock among its attr
 
 **Cost.** One more batch is read at a restart. A generator that the script creates anew at each start looks like a queue, so it begins again, as a bare iterator does.
 
-**Test.** The last three tests of tests/pytorch/test_batches.py.
+**Test.** tests/pytorch/test_batches.py. [HANG-134](hang-134-probed-epochs.md) replaced the test of attributes.

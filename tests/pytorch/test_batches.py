@@ -8,7 +8,7 @@ import threading
 import numpy as np
 import pytest
 import torch
-from torch.utils.data import BatchSampler, DataLoader, DistributedSampler, IterableDataset
+from torch.utils.data import BatchSampler, ChainDataset, DataLoader, DistributedSampler, IterableDataset
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.batches import repeat_batches
@@ -292,3 +292,47 @@ def test_loader_with_a_loaded_state_continues_from_that_state():
 
     for dataset in (VALUES, OrderedStream()):
         assert take_values(StatefulLoader(dataset, 10), 5, batch_count=2) == VALUES[70:90]
+
+
+def test_restart_releases_a_lock_that_is_not_an_attribute():
+    """HANG-134"""
+    lock = threading.Lock()
+
+    class LockingStream(IterableDataset):
+        def __init__(self):
+            self.counter = itertools.count()
+
+        def __iter__(self):
+            assert not lock.locked()
+            with lock:
+                samples = (value for value in VALUES)
+                yield from samples
+
+    assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=3) == VALUES[50:80]
+
+
+def test_restart_continues_a_nested_stream_that_delegates_under_a_lock():
+    class DelegatingStream(IterableDataset):
+        def __init__(self):
+            self.lock = threading.Lock()
+            self.samples = (value for value in VALUES)
+
+        def __iter__(self):
+            assert not self.lock.locked()
+            with self.lock:
+                yield from self.samples
+
+    assert take_values(DataLoader(ChainDataset([DelegatingStream()]), 10), 5, batch_count=20) == VALUES
+
+
+@pytest.mark.parametrize(("is_recreated", "expected_start"), [(False, 0), (True, 50)])
+def test_restart_does_not_close_a_generator_that_an_epoch_has_stored(is_recreated, expected_start):
+    class LazyStream(IterableDataset):
+        samples = None
+
+        def __iter__(self):
+            if is_recreated or self.samples is None:
+                self.samples = (value for value in VALUES)
+            yield from self.samples
+
+    assert take_values(DataLoader(LazyStream(), 10), 5, batch_count=10) == VALUES[expected_start:][:100]

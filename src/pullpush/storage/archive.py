@@ -149,7 +149,9 @@ def check_descent_from_index(store: Store, round_number: int) -> None:
     index = None
     with contextlib.suppress(IntegrityError):
         index = _read_index(store)
-    for number in range(index.round if index else round_number, round_number):
+    if index is None:
+        return
+    for number in range(index.round, round_number):
         try:
             check_parent(store.read_record(number).commit, store.read_record(number + 1).commit)
         except IntegrityError as error:

@@ -14,6 +14,7 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.batch_fingerprint import Fingerprint, compute_fingerprint, find_equal_arrays
+from pullpush.worker.torch.stream_delegation import find_shared_delegate
 
 Batch = TypeVar("Batch")
 
@@ -88,13 +89,13 @@ def _list_loaders(loader: object) -> list[object]:
     return loaders
 
 
-def _list_members(wrapper: object) -> Iterator[object]:
-    """Yields the attributes, and the DataLoaders that they hold in a list, a tuple or a dict."""
+def _list_members(wrapper: object, member_type: type = DataLoader) -> Iterator[object]:
+    """Yields the attributes, and the instances of `member_type` that they hold in a list, a tuple or a dict."""
     for value in getattr(wrapper, "__dict__", {}).values():
         yield value
         if isinstance(value, list | tuple | dict):
             members = dict.values(value) if isinstance(value, dict) else value
-            yield from (member for member in members if isinstance(member, DataLoader))
+            yield from (member for member in members if isinstance(member, member_type))
 
 
 def _is_custom_sampler(sampler: object) -> bool:
@@ -136,28 +137,30 @@ def _resume_stream(
 ) -> Iterator[Batch] | None:
     """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch.
 
-    If the stream holds an iterator, its epochs go to `kept_iterators`: dropping one would close that iterator.
+    An epoch that delegates to a shared iterator goes to `kept_iterators`: dropping it would close that iterator.
     """
     batches: list[Batch] = []
-    members = [member for part in components if not isinstance(part, DataLoader) for member in _list_members(part)]
-    has_iterator = any(isinstance(member, Iterator) for member in members)
-    has_lock = any(hasattr(type(member), "acquire") for member in members)  # A kept epoch could hold it forever.
+    earlier_generators = _list_stored_generators(components)
+    delegates = []
     has_workers = any(isinstance(part, DataLoader) and part.num_workers > 0 for part in components)
 
     def read_fingerprint(source: Iterable[Batch]) -> Fingerprint:
         source = itertools.islice(source, None)
-        if has_iterator and not (has_workers or has_lock):
-            kept_iterators.append(source)
         new_batches = list(itertools.islice(source, 1))
+        if (delegate := find_shared_delegate(source)) is not None:
+            delegates.append(delegate)
+            kept_iterators.append(source)
         batches.extend(new_batches)
         return compute_fingerprint(new_batches)
 
     _set_epoch(components, 0)
-    if is_first_call and not has_workers:
-        with _fork_generators(components):
-            read_fingerprint(loader)  # A position that the script has loaded may hold for this epoch only.
-    with _fork_generators(components) if is_first_call else contextlib.nullcontext():
-        first = read_fingerprint(loader)
+    # A position that the script has loaded may hold for the first epoch only.
+    for _ in range(2 if is_first_call and not has_workers else 1):
+        with _fork_generators(components) if is_first_call else contextlib.nullcontext():
+            first = read_fingerprint(loader)
+        # No epoch can restart an earlier generator, and a second one could wait for a lock of the first.
+        if delegates and delegates[-1] in earlier_generators:
+            return itertools.chain(batches, kept_iterators[-1])
     if not batches:
         return None
     if any(callable(getattr(component, "set_epoch", None)) for component in components):
@@ -180,6 +183,16 @@ def _resume_stream(
             return stream  # A batch depends on torch's generator, which has a new seed, and not on its position.
     del stream  # Stops its loader workers.
     return _skip_stream(loader, past_step_count)
+
+
+def _list_stored_generators(components: list[Any]) -> list[object]:
+    """Returns the Python generators among the attributes of `components` and of the datasets that they wrap."""
+    parts = list(components)
+    for part in parts:
+        for member in _list_members(part, IterableDataset):
+            if isinstance(member, IterableDataset | Generator) and id(member) not in map(id, parts):
+                parts.append(member)
+    return [part for part in parts if isinstance(part, Generator)]
 
 
 @contextlib.contextmanager
