@@ -1,5 +1,6 @@
 """Fits the rest of the schedule into the time until `finish_by`. See journal/finish-by.md."""
 
+import heapq
 import math
 import statistics
 import time
@@ -16,6 +17,8 @@ COST_WINDOW_SIZE = 9
 """The number of recent rounds that the estimate uses."""
 MIN_COST_COUNT_TO_SKIP = 3
 """Skipping cannot be undone, so no single slow round may cause it."""
+PAUSE_WINDOW_SIZE = 1000
+"""The number of recent rounds in which a pause must recur to count."""
 MAX_SKIPPED_FRACTION = 0.1
 """Of the schedule, in one round. A run that would need more misses `finish_by`, and stays resumable."""
 STRAGGLER_SLOWDOWN = 3
@@ -28,6 +31,14 @@ class RoundCost:
 
     step_seconds: float
     overhead_seconds: float
+
+
+@dataclass(frozen=True)
+class RoundPause:
+    """The median worker's pauses and steps in one round."""
+
+    seconds: float
+    step_count: float
 
 
 @dataclass(frozen=True)
@@ -56,6 +67,19 @@ def measure_round_cost(
     return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
 
 
+def estimate_periodic_pauses(pauses: Sequence[RoundPause]) -> tuple[float, float]:
+    """Returns the longest recurring pause, and the paused seconds per step that the median round does not have."""
+    if len(pauses) < MIN_COST_COUNT_TO_SKIP:
+        return 0.0, 0.0
+    recurring_seconds = heapq.nlargest(MIN_COST_COUNT_TO_SKIP, (pause.seconds for pause in pauses))[-1]
+    indices = [index for index, pause in enumerate(pauses) if pause.seconds >= recurring_seconds / 2]
+    window = pauses[indices[-COST_WINDOW_SIZE] + 1 :] if len(indices) >= COST_WINDOW_SIZE else pauses
+    total_seconds = sum(min(pause.seconds, recurring_seconds) for pause in window)
+    mean_seconds = total_seconds / sum(pause.step_count for pause in window)
+    median_seconds = statistics.median_low(pause.seconds / pause.step_count for pause in pauses[-COST_WINDOW_SIZE:])
+    return recurring_seconds, max(mean_seconds - median_seconds, 0.0)
+
+
 def plan_pace(
     *,
     completed_count: int,
@@ -65,6 +89,7 @@ def plan_pace(
     deadline_seconds: float | None,
     seconds_left: float | None,
     costs: Sequence[RoundCost],
+    pauses: Sequence[RoundPause] = (),
 ) -> Pace:
     """Shortens the rounds of a late run, and skips rounds of its schedule only if the shortest would not fit.
 
@@ -78,7 +103,11 @@ def plan_pace(
     recent_costs = costs[-COST_WINDOW_SIZE:]
     step_seconds = max(statistics.median_low(cost.step_seconds for cost in recent_costs), 1e-9)
     overhead_seconds = statistics.median_low(cost.overhead_seconds for cost in recent_costs)
+    pause_seconds, paused_step_seconds = estimate_periodic_pauses(pauses)
+    step_seconds += paused_step_seconds
     available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds, 0)
+    # The remaining rounds can have one pause more than their share. A quarter of the time stays for the rounds.
+    available_seconds -= min(pause_seconds, 0.75 * available_seconds)
 
     most_steps = local_steps
     if deadline_seconds is not None:  # A fixed deadline ends a round whatever its steps.
@@ -109,8 +138,9 @@ class Pacer:
 
     def __init__(self) -> None:
         self._costs: deque[RoundCost] = deque(maxlen=COST_WINDOW_SIZE - 1)
+        self._pauses: deque[RoundPause] = deque(maxlen=PAUSE_WINDOW_SIZE - 1)
         self._previous_sealed_at: float | None = None
-        self._planned: tuple[RoundCost, float] | None = None
+        self._planned: tuple[RoundCost, RoundPause, float] | None = None
 
     def plan_round(
         self,
@@ -123,7 +153,11 @@ class Pacer:
         """Returns the pace for an attempt whose contributions have `headers`."""
         seconds_between_seals = None if self._previous_sealed_at is None else sealed_at - self._previous_sealed_at
         cost = measure_round_cost(headers, seconds_between_seals, collect_seconds)
-        self._planned = cost, sealed_at
+        pause = RoundPause(
+            statistics.median(header.paused_seconds for header in headers),
+            statistics.median(header.steps for header in headers),
+        )
+        self._planned = cost, pause, sealed_at
         return plan_pace(
             completed_count=completed_count,
             round_count=config.run.rounds,
@@ -132,10 +166,12 @@ class Pacer:
             deadline_seconds=config.run.deadline_seconds,
             seconds_left=config.run.finish_by.timestamp() - time.time() if config.run.finish_by else None,
             costs=[*self._costs, cost],
+            pauses=[*self._pauses, pause],
         )
 
     def close_round(self) -> None:
         """Keeps the cost of the attempt that was planned last, which has committed."""
         assert self._planned is not None
-        cost, self._previous_sealed_at = self._planned
+        cost, pause, self._previous_sealed_at = self._planned
         self._costs.append(cost)
+        self._pauses.append(pause)

@@ -1,0 +1,25 @@
+# WRONG-116: a validation in every few rounds made a run miss `finish_by`
+
+**Found by** the tester of the operator's tools. With 10 s of validation in every fifth round of 1 s, 8 of 10 late runs exited with 7, some with nothing skipped.
+
+**Cause.** The leader took the median of nine rounds, which has no pause that a minority of them has. [WRONG-47](wrong-47-pauses-and-finish-by.md) covered only a pause in most rounds.
+
+**Fix.** The leader adds the paused time per step since the ninth last long pause, and reserves the time of one more. Each pause counts with at most the length of the third longest,
+so two outages change nothing.
+
+**Attempts.** On a simulated clock, with six periods, by round and by step, and 60 to 99% of the time that the run needs, these of 480 runs missed the deadline:
+
+| Reserve | Missed |
+|---|--:|
+| Before the fix | 336 |
+| One pause, up to half of the remaining time | 37 |
+| Two pauses, up to half | 24 |
+| One pause, up to three quarters (chosen) | 9 |
+| Two pauses, up to three quarters (more time unused) | 9 |
+| Two pauses, up to nine tenths | 15 |
+
+**What stays open.** The nine have only five pauses, each over a tenth of the run. Before its third occurrence, a pause is not told from an outage.
+
+**Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to.
+
+**Test.** `tests/server/test_periodic_pauses.py`.
