@@ -10,7 +10,7 @@ import pytest
 from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client
 from pullpush.config import RunSettings
-from pullpush.errors import IntegrityError, UnavailableError
+from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.protocol.messages import Announcement, Placement
 from pullpush.server.coordinator.service import Coordinator
 from pullpush.worker.connection import Connection
@@ -66,6 +66,29 @@ def test_worker_follows_a_leader_from_before_a_resume_only_if_it_is_confirmed(cl
     connection = asyncio.run(follow_leaders())
     assert connection.announcement.head == RECORDS[3].commit
     assert isinstance(connection.error, IntegrityError) == is_confirmed
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_up(cluster, is_given_up):
+    """HANG-137"""
+
+    async def answer_join(name, route, known, **options):
+        if is_given_up and known == RECORDS[3].commit.id:
+            raise RefusedError("forked", "another history")
+        return Mock(commits=[RECORDS[5].commit])
+
+    async def follow_leader():
+        connection = Connection(cluster.config, 0)
+        connection.transport.call = answer_join
+        for generation, record in ((0, RECORDS[3]), (7, RECORDS[5])):
+            announcement = Announcement(epoch=1, generation=generation, head=record.commit, placement=Placement())
+            connection._leaders = {"leader": (announcement, Mock())}
+            connection._follow_leader("leader")
+        await asyncio.sleep(0.05)
+        await connection.transport.close()
+        return connection.error
+
+    assert isinstance(asyncio.run(follow_leader()), IntegrityError) == is_given_up
 
 
 def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_steps(tmp_path, monkeypatch):

@@ -126,6 +126,8 @@ class Connection:
                 )
                 self.changed.notify()
             return
+        if previous and announcement.generation != previous.generation:
+            start_task(self.join_run(previous.head.id))  # Sets `error` if that round was given up.
         if previous is None or announcement.head.round > previous.head.round:
             self.opened_at = now
             self.due_at = float("inf")
