@@ -13,10 +13,14 @@ would miss two empty hosts beside a third that lags by a round.
 that position after a restart, it waited for ready replicas that intersect every majority. The retester of the core showed that new, empty
 replicas became ready and gave it that proof, after the replacement of one of two hosts or a growth.
 
-**Fix.** The position is in the replica's status. If no replica has that round, every replica waits, unless those with a marker of an earlier round intersect
-every majority, or the operator uses `resume`. A replica without a marker proves nothing, and a round that only a lost minority held stops nothing.
+**Fix.** The position is in the replica's status. If no replica has that round, every replica waits until the operator uses `resume`.
+At first, markers of earlier rounds could outvote it ([LOSS-31](loss-31-outdated-marker.md)).
+
+**An unwritable bundle directory.** The write failed silently, so the bug remained there. A replica now creates `rounds/` only after it has written its marker, and retries a write that failed.
+`server` exits with 1 if the directory is missing and the marker is unwritable; on a full disk the replica waits instead. Refusing every read-only bundle would have
+stopped existing runs whose data is in place.
 
 **Cost.** One small fsynced write per round and replica, which no commit waits for, so the file can lag by a round. After deleting `data/` on purpose, use
-`resume --round 0` or a new directory. A replica that cannot write beside its cluster file behaves as before.
+`resume --round 0` or a new directory. With a read-only bundle, the operator creates `rounds/` on each new disk.
 
 **Test.** `tests/cli/test_missing_data_directory.py`.

@@ -18,6 +18,11 @@ The retester of the servers passed that refusal by renaming the host, or with tw
 **Cost.** One new request, `/stored-replicas`, which delays a start of all hosts by up to 2 s if a host is silent. A new run waits for a host that has a coordinator but no replica; `init` places
 none. If its file was edited after the first `init`, it waits for every aggregator's host.
 
-**Open.** A first revision does not wait for a host that has only an aggregator. A file that lists no server on any host with rounds is the same as a new run's, and starts one. With its bundles deleted, `init` has nothing to compare with.
+**The remainder.** A file could list no server that answers for the host with the rounds, or be the first revision of a run that `run` had started. The new hosts then have the same
+bundles as a new run, so only `init` can add what tells them apart. It writes `former-hosts.json`: the replica hosts of each earlier version that shares none with the new file.
+Empty replicas wait until a server on one host of each entry has answered, or for `resume --round 0`. `init` says so, and `check` fails. Copied data directories need no step.
+
+**Its cost.** `init`'s directory is the same whether or not its bundles were ever started. A run that never started, and whose replica hosts all change, therefore waits too,
+unless its credentials and bundles are deleted first. Refusing the edit in `init` instead would also have refused to move a run with its data.
 
 **Test.** tests/cli/test_unlisted_rounds.py.

@@ -6,7 +6,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from pullpush import save_model
+from pullpush import Client, UnavailableError, save_model
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 from tests.cli.commands import wait_until
@@ -59,4 +59,16 @@ def test_round_waits_for_the_other_host_and_survives_the_loss_of_the_first(clust
     for name in ("replica-0", "replica-2"):
         remove_disk(cluster, name)
     cluster.start()
+    check_run_continues(cluster, head)
+
+
+def test_resume_gives_up_nothing_while_no_round_could_reach_a_second_host(cluster):
+    """WRONG-131"""
+    head = read_head(cluster)
+    cluster.processes["replica-1"].kill()
+    with Client(cluster.config.path, timeout_seconds=3) as client:
+        with pytest.raises(UnavailableError, match="start replica-1"):
+            client.resume(1)
+        assert not any(status and status.resumption.generation for status in client.get_replica_statuses().values())
+    cluster.processes["replica-1"].start()
     check_run_continues(cluster, head)

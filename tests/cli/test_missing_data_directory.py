@@ -11,7 +11,7 @@ from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.records import Commit, Record, Resumption
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.replica.currency import find_missing_proof
 from tests.cli.commands import SCRIPT, reserve_port_range, run_pullpush, start_pullpush, wait_until
@@ -81,7 +81,8 @@ def test_resume_gives_up_the_rounds_of_a_lost_data_directory(cluster_file):
     [
         ((5, 5, 4), True),  # Two hosts lack their disks, and the third lags.
         ((5, None, 4), True),  # The second is an empty replacement that has copied the third's rounds.
-        ((5, 4, 4), False),  # Only a lost minority had round 5.
+        ((9, 4, 4), True),  # LOSS-31: the second is restored from an image, with its marker.
+        ((5, 4, 4), True),
         ((4, None, None), False),
     ],
 )
@@ -95,3 +96,55 @@ def test_replicas_wait_if_a_majority_may_have_stored_a_missing_round(tmp_path, m
     }
     with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1) as cluster:
         assert bool(find_missing_proof(ReplicaView(cluster.config, statuses), None)) == must_wait
+
+
+def test_marker_of_an_unknown_generation_counts_even_if_its_number_is_lower(tmp_path):
+    """LOSS-40: replica-2 missed the second `resume`, which knew nothing of the first."""
+    commit = Commit(round=4, attempt="a", parent_hash="", model_hash="")
+    head = Record(commit=commit, config_hash="", committed_at=0, generation=9)
+    resumption = Resumption(9, 2, 0, frozenset())
+    statuses = {
+        f"replica-{index}": ReplicaStatus(head, False, None, 0, resumption=resumption, marked_position=position)
+        for index, position in enumerate([(7, 20), (7, 20), (9, 4)])
+    }
+    with LocalCluster.create(tmp_path, RunSettings(rounds=30), worker_count=1) as cluster:
+        assert "round 20 is no longer" in (find_missing_proof(ReplicaView(cluster.config, statuses), None) or "")
+
+
+def test_replicas_that_cannot_write_their_markers_never_create_their_directories(cluster_file, tmp_path):
+    for index in range(3):  # Unlike a directory's mode, this also stops root.
+        path = cluster_file.with_name(f"replica-{index}.head")
+        path.unlink(missing_ok=True)
+        path.mkdir()
+    data_directory = cluster_file.with_name("data")
+    data_directory.rename(tmp_path / "disk")
+    result = run_pullpush("server", cluster_file, "--host", "127.0.0.2", expected_code=1, timeout=60)
+    assert "replica-0.head" in result.stderr
+    shutil.rmtree(data_directory)
+    (tmp_path / "disk").rename(data_directory)
+
+    def read_restarted_statuses():
+        statuses = list(client.get_replica_statuses().values())
+        has_restarted = all(
+            status and status.head_round < 3 and (status.is_ready or ".head" in (status.problem or ""))
+            for status in statuses
+        )
+        return has_restarted and statuses
+
+    with start_server(cluster_file), Client(cluster_file, timeout_seconds=180) as client:
+        assert all(status.is_ready for status in wait_for_startup(client))
+        assert client.get_head().round == 3
+        for directory in data_directory.glob("replica-*"):
+            directory.rename(tmp_path / directory.name)
+        assert not any(status.is_ready for status in wait_until(read_restarted_statuses))
+
+
+def test_marker_of_a_round_that_resume_gave_up_stops_nothing(tmp_path):
+    head = Record(commit=Commit(round=4, attempt="a", parent_hash="", model_hash=""), config_hash="", committed_at=0)
+    resumption = Resumption(9, 4, 0, frozenset())
+    statuses = {
+        f"replica-{index}": ReplicaStatus(head, False, None, 0, resumption=resumption, marked_position=(0, number))
+        for index, number in enumerate([4, 4, 7])
+    }
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1) as cluster:
+        assert find_missing_proof(ReplicaView(cluster.config, statuses), None) is None

@@ -1,17 +1,20 @@
 """An edit that moves or removes most replicas at once loses no round. LOSS-30."""
 
 import contextlib
+import shutil
 
 import pytest
 from msgspec.structs import replace
 
+from harness.clusters import start_array_cluster
 from pullpush import Client, ConfigError, save_model
-from pullpush.config import RunSettings
+from pullpush.config import Config, RunSettings
 from pullpush.launcher.deploy.cluster_plan import ClusterPlan
 from pullpush.launcher.local.local_cluster import LocalCluster, list_replica_stores
 from pullpush.launcher.topology import create_server_process
-from tests.cli.commands import wait_until
+from tests.cli.commands import run_pullpush, start_pullpush, wait_until
 from tests.cli.test_etcd_member import TENSORS, cluster, commit_round, start_all_except  # noqa: F401
+from tests.cli.test_missing_data_directory import cluster_file  # noqa: F401
 from tests.cli.test_stale_servers import SPARE_HOST, save_variant
 from tests.inspection.histories import truncate_history
 
@@ -64,17 +67,13 @@ def test_new_run_waits_for_the_host_of_a_coordinator(tmp_path):
         check_waiting_until_resume(cluster, f"waiting for a server on {SPARE_HOST}")
 
 
-@pytest.mark.parametrize(
-    "revision",
-    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="LOSS-30: a first revision counts as a new run"))],
-)
-def test_edited_file_waits_for_the_host_of_an_aggregator(tmp_path, revision):
+def test_edited_file_waits_for_the_host_of_an_aggregator(tmp_path):
     with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
         servers = tuple(
             replace(spec, host=SPARE_HOST) if spec.name == "aggregator-0" else spec
             for spec in cluster.config.document.servers
         )
-        run = replace(cluster.config.run, revision=revision)
+        run = replace(cluster.config.run, revision=2)
         save_model(save_variant(cluster, "cluster.toml", servers=servers, run=run).initial_model_path, TENSORS)
         start_all_except(cluster, "aggregator-0")
         with Client(cluster.config.path) as client:
@@ -107,3 +106,64 @@ def test_init_refuses_a_growth_after_which_no_replica_would_wait_for_the_first_h
     is_refused = kept_role in ("aggregator", "etcd")
     with pytest.raises(ConfigError, match="no replica or coordinator") if is_refused else contextlib.nullcontext():
         ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)
+
+
+@pytest.mark.parametrize("kept_names", [("aggregator-0",), ("etcd-2",)])
+def test_first_bundles_of_a_moved_local_run_wait_for_its_rounds(tmp_path, kept_names):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9), use_etcd=True) as cluster:
+        commit_round(cluster)
+        cluster.stop()
+        servers = tuple(
+            spec if spec.name in kept_names else replace(spec, host=SPARE_HOST)
+            for spec in cluster.config.document.servers
+        )
+        save_variant(cluster, "cluster.toml", servers=servers)
+        run_pullpush("init", cluster.config.path)
+        bundle_file = tmp_path / "bundles" / SPARE_HOST / "cluster.toml"
+        assert Config.load(bundle_file).run.revision == 1
+        with start_bundle(bundle_file.parent), Client(cluster.config.path, timeout_seconds=180) as client:
+            check_waiting(client, "may have rounds on 127.0.0.1")
+            client.resume(0)
+            assert client.get_head().round == 0
+
+
+@contextlib.contextmanager
+def start_bundle(directory):
+    with start_pullpush("server", directory / "cluster.toml") as server:
+        yield
+        server.terminate()
+        server.wait(120)
+
+
+def move_servers(cluster_file):
+    """Returns the bundle of the new host."""
+    cluster_file.write_text(cluster_file.read_text().replace("127.0.0.2", "127.0.0.3"))
+    shutil.rmtree(cluster_file.with_name("bundles"))
+    run_pullpush("init", cluster_file)
+    return cluster_file.parent / "bundles/127.0.0.3"
+
+
+@pytest.mark.parametrize("has_versions", [True, False])
+def test_run_with_no_server_on_its_first_host_waits_for_a_copy_of_the_data_directory(cluster_file, has_versions):
+    with Client(cluster_file) as client:
+        head = client.get_head()
+    disk = cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
+    for path in () if has_versions else cluster_file.parent.glob("credentials/cluster-file-version-*"):
+        path.unlink()
+    bundle = move_servers(cluster_file)
+    run_pullpush("init", cluster_file)
+    with Client(cluster_file, timeout_seconds=180) as client:
+        with start_bundle(bundle):
+            check_waiting(client, "may have rounds on")
+            assert "may have rounds on" in run_pullpush("check", cluster_file, expected_code=1).stdout
+        shutil.rmtree(bundle / "data")
+        disk.rename(bundle / "data")
+        with start_bundle(bundle):
+            assert client.get_head() == head
+
+
+def test_moved_cluster_file_with_new_credentials_is_a_new_run(cluster_file):
+    for name in ("credentials", "data"):
+        shutil.rmtree(cluster_file.with_name(name))
+    with start_bundle(move_servers(cluster_file)), Client(cluster_file, timeout_seconds=180) as client:
+        assert client.get_head().round == 0

@@ -9,6 +9,7 @@ import pullpush
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.deploy import host
+from pullpush.server.replica.head_marker import HeadMarker
 from tests.inspection.histories import truncate_history
 from tests.inspection.test_local_directories import cluster as cluster
 from tests.inspection.test_local_directories import create_stopped_run
@@ -44,6 +45,17 @@ def test_copy_serves_its_rounds_but_no_head_until_servers_use_it(run, tmp_path):
         assert len(list(client.verify())) == 6
     serve_directory(copy)
     assert read_head_round(copy) == read_head_round(run.rename(tmp_path / "renamed")) == 5
+
+
+def test_directory_that_ends_before_a_head_marker_has_no_head(run):
+    """WRONG-119: the old files under the mount point of a disk that is not mounted."""
+    with pullpush.Client(run / "cluster.toml", timeout_seconds=0) as client:
+        HeadMarker(client.config, "replica-0").record_head(client.get_head())
+    assert read_head_round(run) == 5
+    for directory in run.glob("data/replica-*"):
+        truncate_history(directory, 4)
+    with pytest.raises(UnavailableError, match="ends at round 4"):
+        read_head_round(run)
 
 
 def test_directory_of_a_replaced_host_has_no_head(run):

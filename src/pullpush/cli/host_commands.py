@@ -34,6 +34,7 @@ def init(
     from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, list_obsolete_bundles, write_bundles
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
     from pullpush.launcher.initial_model import prepare_initial_model
+    from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts
 
     plan = ClusterPlan(
         servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
@@ -44,6 +45,8 @@ def init(
     bundles = write_bundles(config)
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
+    for hosts in read_former_hosts(config):
+        print(f"{cluster_file}: {describe_former_hosts(hosts)}", file=sys.stderr)
     directories = {bundle.host: str(bundle.directory) for bundle in bundles if not bundle.is_second}
     second_bundles = [bundle for bundle in bundles if bundle.is_second]
     worker_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if not bundle.is_for_servers}

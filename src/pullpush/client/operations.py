@@ -88,6 +88,14 @@ async def _hold_heads(reader: RunReader, round_number: int) -> tuple[Resumption,
         raise UnavailableError(
             f"a majority of the replicas must answer, if need be with empty disks: {view.describe_unready()}"
         )
+    hosts = {spec.name: spec.host for spec in transport.get_replicas().values()}
+    answering_hosts = {hosts.get(name) for name in names}
+    remote_names = sorted(name for name in hosts if hosts[name] not in answering_hosts)
+    if len(answering_hosts) == 1 and remote_names:
+        raise UnavailableError(
+            f"no round can commit on one of several replica hosts alone; start {' or '.join(remote_names)}, if need be "
+            "with an empty disk"
+        )
     newest_round = view.resumable_round
     if newest_round != round_number:
         raise ConfigError(f"the replicas that answer end at round {newest_round}, not at round {round_number}")

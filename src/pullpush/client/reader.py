@@ -193,7 +193,7 @@ class RunReader:
                 "run.data_directory"
             )
         head, source = read_stored_head(self.stores, is_archive=False)
-        if not head.commit.is_final and (is_data_copy(config) or is_data_outdated(config, head.round)):
+        if not head.commit.is_final and (is_data_copy(config) or is_data_outdated(config, head)):
             raise MinorityHeadError(
                 f"no replica answers, and {directory} is a copy of the servers' data that ends at round {head.round}, "
                 "so the run may have later rounds; start the servers, or name a round"

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+import msgspec
+
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
@@ -13,6 +15,29 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.storage.store import Store
 from pullpush.transport.service import Call, Service
+
+FORMER_HOSTS_FILE_NAME = "former-hosts.json"
+"""In the credentials: the replica hosts of each earlier cluster file that shares none with the current one."""
+
+
+def read_former_hosts(config: Config) -> list[tuple[str, ...]]:
+    """Returns the content of FORMER_HOSTS_FILE_NAME. An empty entry stands for unknown hosts."""
+    try:
+        content = (config.credentials_directory / FORMER_HOSTS_FILE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=list[tuple[str, ...]])
+    except FileNotFoundError:
+        return []
+    except (OSError, ValueError):
+        return [()]
+
+
+def describe_former_hosts(hosts: tuple[str, ...]) -> str:
+    """Returns why empty replicas wait because of one entry of `read_former_hosts`."""
+    return (
+        f"the run may have rounds on {', '.join(hosts) or 'the hosts of an earlier cluster file'}, so empty replicas "
+        "wait; copy the data directories from there, or list the replicas there again. If the run never started, "
+        "`pullpush resume --round 0` starts it once its servers are up"
+    )
 
 
 def _read_stored_heads(config: Config) -> dict[str, Record]:
@@ -63,6 +88,10 @@ class StoredReplicas:
                     f"{', '.join(sorted(last_rounds))}, which {config.path} does not list there; list and start them "
                     f"there until the run commits again, or, {view.describe_remedy()}"
                 )
+        if view.newest_head is None and not view.resumption.generation:
+            for former_hosts in read_former_hosts(config):
+                if self._host_heads.keys().isdisjoint(former_hosts):
+                    raise UnavailableError(describe_former_hosts(former_hosts))
         # Before a run has used etcd, only the host of its coordinator has its commit log. An edit may have moved it.
         roles = ("coordinator", "aggregator") if (config.run.revision or 0) > 1 else ("coordinator",)
         silent_hosts = {spec.host for spec in config.servers.values() if spec.role in roles} - self._host_heads.keys()

@@ -7,8 +7,12 @@ import socket
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from pullpush.config import Config
-from pullpush.files import write_durably
+from pullpush.errors import IntegrityError
+from pullpush.files import read_checked, write_durably
+from pullpush.protocol.records import Record
 from pullpush.storage.store import Store
 
 RUN_ID_FILE_NAME = "run.id"
@@ -111,8 +115,27 @@ def _read_live_round(path: Path) -> int:
     return -1
 
 
-def is_data_outdated(config: Config, last_round: int) -> bool:
-    """Returns whether the run has moved: a reader or a copy has a later round, or the host is another machine."""
+def get_head_marker_path(config: Config, name: str) -> Path:
+    """Returns the file, outside the data directory, in which replica `name` keeps the position of its head."""
+    return config.resolve_path(f"{name}.head")
+
+
+def read_marked_position(config: Config, name: str) -> tuple[int, int] | None:
+    """Returns the position in a replica's head marker, or None if that is missing, damaged or another run's."""
+    with contextlib.suppress(OSError, IntegrityError):
+        content = read_checked(get_head_marker_path(config, name)).data
+        run_id, position = msgspec.json.decode(content, type=tuple[bytes, tuple[int, int] | None])
+        is_own = run_id == (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
+        return position if is_own else None
+    return None
+
+
+def is_data_outdated(config: Config, head: Record) -> bool:
+    """Returns whether a head marker, a reader or a copy has a later round, or the host is another machine."""
+    positions = (read_marked_position(config, replica.name) for replica in config.get_servers("replica"))
+    if any(position and position > head.position for position in positions):
+        return True
+    last_round = head.round
     if _read_live_round(config.resolve_path(config.run.data_directory, _LIVE_ROUND_FILE_NAME)) > last_round:
         return True
     host = config.get_servers("replica")[0].host

@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from pullpush import files
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
+from pullpush.launcher.local.ports import LOOPBACK
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
+from pullpush.server.stored_replicas import FORMER_HOSTS_FILE_NAME, read_former_hosts
 from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
@@ -122,6 +124,7 @@ def write_bundles(config: Config) -> list[Bundle]:
     source = config.credentials_directory
     _remove_outdated_certificates(config, source)
     create_credentials(config)
+    _write_former_hosts(config)
     if not (source / RUN_ID_FILE_NAME).exists():
         files.write_durably(source / RUN_ID_FILE_NAME, [secrets.token_hex(16).encode()], 0o600)
     files.sync_directory(config.path.parent)
@@ -139,8 +142,9 @@ def write_bundles(config: Config) -> list[Bundle]:
         ):
             version.save(path)
     bundles = list_bundles(config)
+    server_file_names = {name for name in (RUN_ID_FILE_NAME, FORMER_HOSTS_FILE_NAME) if (source / name).exists()}
     for bundle in bundles:
-        names = bundle.credential_names | ({RUN_ID_FILE_NAME} if bundle.is_for_servers else set())
+        names = bundle.credential_names | (server_file_names if bundle.is_for_servers else set())
         credentials = bundle.directory / run.credentials_directory
         credentials.mkdir(mode=0o700, parents=True, exist_ok=True)
         for path in credentials.iterdir():
@@ -156,6 +160,23 @@ def write_bundles(config: Config) -> list[Bundle]:
     for path in other_paths:
         _copy_file(first_path, path, 0o644)
     return bundles
+
+
+def _write_former_hosts(config: Config) -> None:
+    """Records the replica hosts that the run has left, since only their disks show whether it started there."""
+
+    def list_hosts(version: Config) -> tuple[str, ...]:
+        return tuple(sorted({replica.host for replica in version.get_servers("replica")}))
+
+    path = config.credentials_directory / FORMER_HOSTS_FILE_NAME
+    entries = set(map(list_hosts, load_cluster_file_versions(config)))
+    if not entries and path.with_name(RUN_ID_FILE_NAME).exists():  # An earlier release's bundles were deleted.
+        entries.add(())
+    elif not entries and any(config.resolve_path(config.run.data_directory).glob("*/rounds/*.record")):
+        entries.add((LOOPBACK,))  # `pullpush run` started it.
+    entries = set(filter(set(list_hosts(config)).isdisjoint, entries.union(read_former_hosts(config))))
+    if entries or path.exists():
+        files.write_durably(path, [msgspec.json.encode(sorted(entries))], 0o600)
 
 
 def load_cluster_file_versions(config: Config) -> list[Config]:

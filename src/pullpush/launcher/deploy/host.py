@@ -31,6 +31,7 @@ from pullpush.launcher.topology import (
     get_worker_name,
 )
 from pullpush.logs import log_event
+from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.storage.data_origin import OutdatedDirectoryMarker, record_origin
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
@@ -81,6 +82,8 @@ def run_servers(config: Config, host: str | None) -> None:
     ):
         for server in servers:
             _check_ports(server)
+            if server.role == "replica":
+                _check_head_marker(config, server.name)
         _claim_data_directory(config)
         record_origin(config, host)
         marker = OutdatedDirectoryMarker(config, host)
@@ -198,6 +201,15 @@ def _claim_data_directory(config: Config) -> None:
             f"{path.parent} holds an earlier run; copy this bundle to a new directory, or delete {path.name} there "
             "to resume that run with these credentials"
         )
+
+
+def _check_head_marker(config: Config, name: str) -> None:
+    try:
+        HeadMarker(config, name).check_new_directory()
+    except OSError as error:
+        # On a full disk the servers start, and the replica waits with this error in its status.
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise PullPushError(error.strerror) from None  # A service manager retries, as after a late mount.
 
 
 def _check_ports(server: ServerSpec) -> None:

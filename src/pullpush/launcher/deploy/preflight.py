@@ -29,6 +29,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.placement import choose_slice_count
+from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -193,7 +194,8 @@ def check_disks(
         required_bytes[host] += estimate_replica_bytes(config, layout, first_round, manifest)
         free_bytes[host] = status.free_bytes
         if status.problem:
-            yield Finding("warning", "replica", f"{name}: {status.problem}")
+            is_blocked = status.problem in map(describe_former_hosts, read_former_hosts(config))
+            yield Finding("error" if is_blocked else "warning", "replica", f"{name}: {status.problem}")
     for host, size in required_bytes.items():
         free = free_bytes[host]
         message = f"{host} has {free / 1e9:,.2f} GB free, and the remaining rounds need {size / 1e9:,.2f} GB"

@@ -66,10 +66,12 @@ class Chain:
                 head = self.store.read_record(round_number)
                 break
         if head:
-            self._allocate_states(await self.source.read_record(0))
-            snapshot_round = await self.source.load_newest_snapshot(self._state, head.round)
-            for record in await self.source.read_records(snapshot_round + 1, head.round):
-                await self.source.replay_commits(self._state, [record.commit])
+            # The peers wait for this load, so a full disk must not fail it. The scrub repeats the repairs.
+            source = RepairingSource(self.store, self._peers, lambda: None, is_write_optional=True)
+            self._allocate_states(await source.read_record(0))
+            snapshot_round = await source.load_newest_snapshot(self._state, head.round)
+            for record in await source.read_records(snapshot_round + 1, head.round):
+                await source.replay_commits(self._state, [record.commit])
                 if self.slicing.list_stored_parts(record.round):
                     await asyncio.to_thread(self._state.check_hash, record.commit)
                     await self._restore_snapshot(record.commit)

@@ -35,14 +35,23 @@ def describe_wait(view: ReplicaView) -> str:
 
 
 def _describe_missing_rounds(view: ReplicaView) -> str | None:
-    """Returns None unless a majority may have stored a round that a head marker names, and that no replica has now."""
+    """Returns None unless a head marker names a round that no replica has now.
+
+    Other markers cannot refute it, since they return with an image of their host. They can confirm a `pullpush resume`.
+    """
     positions = {name: status.marked_position for name, status in view.valid.items() if status.marked_position}
     head = view.newest_head
-    names = sorted(name for name in positions if head is None or positions[name] > head.position)
-    if not names or view.replica_sets.intersects_every_majority(positions.keys() - names):
+    names = sorted(
+        name
+        for name, position in positions.items()
+        if head is None or position > head.position or not view.resumption.knows_generation(position[0])
+    )
+    are_given_up = all(view.resumption.supersedes(positions[name][0]) for name in names)
+    if not names or (are_given_up and view.replica_sets.intersects_every_majority(positions.keys() - names)):
         return None
+    _, last_round = max(positions[name] for name in names)
     return (
-        f"round {max(positions.values())[1]} is no longer in the data directory of {', '.join(names)}; if a disk is "
+        f"round {last_round} is no longer in the data directory of {', '.join(names)}; if a disk is "
         "not mounted or run.data_directory has changed, stop that host's `pullpush server`, correct it and start it "
         f"again; {view.describe_remedy()}"
     )

@@ -154,6 +154,11 @@ class Follower:
 
         return await asyncio.shield(start_task(change_under_lock()))
 
+    def create_store(self) -> None:
+        """Creates the replica's directory. Raises OSError if that fails, or if it could hide an unmounted disk."""
+        self._head_marker.check_new_directory()
+        self._store.create()
+
     async def run(self) -> None:
         """Never returns."""
         await race(self._follow_run(), self._introductions.run(), self._record_heads())
@@ -162,7 +167,10 @@ class Follower:
         chain, marker = self.chain, self._head_marker
         while True:
             await chain.changed.wait_until(lambda: self.is_ready and not marker.is_current(chain.head))
-            await asyncio.to_thread(marker.record_head, chain.head)
+            try:
+                await asyncio.to_thread(marker.record_head, chain.head)
+            except OSError:
+                await asyncio.sleep(SYNC_SECONDS)
 
     async def _follow_run(self) -> None:
         """A replica that has diverged stops following."""

@@ -27,9 +27,20 @@ _logger = logging.getLogger(__name__)
 
 
 class RepairingSource(Source):
-    """Reads the local store. Whatever is missing or damaged there is fetched from a peer and stored durably."""
+    """Reads the local store. Whatever is missing or damaged there is fetched from a peer and stored durably.
 
-    def __init__(self, store: Store, peers: ReplicaSource, get_head: Callable[[], Record | None]) -> None:
+    With `is_write_optional`, a read succeeds even if the fetched copy cannot be stored.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        peers: ReplicaSource,
+        get_head: Callable[[], Record | None],
+        *,
+        is_write_optional: bool = False,
+    ) -> None:
+        self._ignored_write_errors = (OSError,) if is_write_optional else ()
         self._store = store
         self._get_head = get_head
         self._peers = peers
@@ -76,13 +87,15 @@ class RepairingSource(Source):
         """Does not yield to the event loop, so the chain cannot set rounds aside between the check and the write."""
         if descendant not in (self._get_head(), self._store.find_record(descendant.round)):
             raise IntegrityError(f"round {descendant.round} was set aside during the repair of round {record.round}")
-        self._store.write_record(record)
+        with contextlib.suppress(*self._ignored_write_errors):
+            self._store.write_record(record)
 
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
         with contextlib.suppress(IntegrityError):
             return await self.local.read_aggregate(slicing, commit)
         payloads = await self._peers.read_aggregate(slicing, commit)
-        await asyncio.to_thread(self._store.write_aggregate, commit.round, commit.attempt, payloads)
+        with contextlib.suppress(*self._ignored_write_errors):
+            await asyncio.to_thread(self._store.write_aggregate, commit.round, commit.attempt, payloads)
         return payloads
 
     async def read_aggregate_slice(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
@@ -94,7 +107,8 @@ class RepairingSource(Source):
         with contextlib.suppress(IntegrityError):
             return await self.local.read_snapshot_part(commit, index)
         payload = await self._peers.read_snapshot_part(commit, index)
-        await asyncio.to_thread(self._store.write_snapshot_part, commit, index, [payload])
+        with contextlib.suppress(*self._ignored_write_errors):
+            await asyncio.to_thread(self._store.write_snapshot_part, commit, index, [payload])
         return payload
 
     async def scrub_rounds(self, slicing: Slicing, last_round: int) -> str | None:

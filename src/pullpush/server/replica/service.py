@@ -74,7 +74,7 @@ class Replica(Service):
     async def run(self) -> None:
         while not self._store.rounds_directory.is_dir():
             try:
-                await self._follower.change_chain(lambda: asyncio.to_thread(self._store.create))
+                await self._follower.change_chain(lambda: asyncio.to_thread(self._follower.create_store))
             except UnavailableError:  # The status has the cause, such as a full disk.
                 await asyncio.sleep(SYNC_SECONDS)
         with pin_path(self._store.rounds_directory):
