@@ -8,6 +8,10 @@ buffers of a dry run on another batch look like a fixed change.
 
 **Fix.** The hash seed is left alone. If the user has no `PYTHONPATH`, a failed capture is repeated without one. Buffers that differ alone are compared under new entropy.
 
-**Cost.** A script that fails before its `Worker` starts twice. If the wrapper's default path only shadows an installed copy of a module, the capture imports that copy.
+A default path that only shadowed an installed module caused no failure, so round 0 came from the installed copy; release 0.2.1 has that. `run` now starts a wrapped command once with the workers'
+environment, and puts the `PYTHONPATH` that the script got behind the hooks. A command counts as unwrapped if it names a Python interpreter, and the process that saves the model has its arguments.
+Leaving the hooks out for every wrapper was not taken, since resumptions would lose their evidence.
+
+**Cost.** A script that fails before its `Worker` starts twice. Without a `PYTHONPATH`, each launch starts a wrapped script once more, or twice if the wrapper is a Python script.
 
 **Test.** `tests/cli/test_capture_environment.py`.

@@ -25,11 +25,15 @@ class CaptureSettings(Struct, frozen=True):
     seed_offset: int = 0
     """Is added to the seeds that the script sets."""
 
-    def get_environment(self, model_path: Path) -> dict[str, str]:
-        """Returns the variables that load `capture_hooks/sitecustomize.py`, which writes the trace of `model_path`."""
+    def get_environment(self, model_path: Path, python_path: str | None = None) -> dict[str, str]:
+        """Returns the variables that load `capture_hooks/sitecustomize.py`, which writes the trace of `model_path`.
+
+        `python_path` replaces this process's PYTHONPATH.
+        """
+        python_path = python_path or os.environ.get("PYTHONPATH")
         settings = msgspec.structs.asdict(self) | {"trace_path": str(get_trace_path(model_path).absolute())}
         return {
-            "PYTHONPATH": os.pathsep.join(filter(None, (str(_HOOKS_DIRECTORY), os.environ.get("PYTHONPATH")))),
+            "PYTHONPATH": os.pathsep.join(filter(None, (str(_HOOKS_DIRECTORY), python_path))),
             "PULLPUSH_CAPTURE_SETTINGS": json.dumps(settings),
             "PULLPUSH_CAPTURE_ENTROPY": str(self.entropy),
         }

@@ -17,6 +17,7 @@ from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays,
 from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
+from pullpush.worker.environment import Invocation
 
 _NOTICE_SECONDS = 20.0
 _PROCESS_GROUP_ADVICE = (
@@ -27,14 +28,15 @@ _PROCESS_GROUP_ADVICE = (
 
 def write_initial_model(
     config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
-) -> None:
+) -> Invocation:
     """Writes `run.initial_model`. The command gives the tensors and their kinds; `warm_start` replaces the values."""
+    invocation = Invocation([], "")
     values: dict[str, Array] = {}
     specs = None
     if warm_start:
         values, specs = load_model(warm_start)
     if command:
-        tensors, specs = _capture_model(config, command, environment or {})
+        (tensors, specs), invocation = _capture_model(config, command, environment or {})
         if not warm_start:
             values = tensors
     if specs is None:
@@ -51,6 +53,7 @@ def write_initial_model(
         for spec in specs
     )
     save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
+    return invocation
 
 
 def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None) -> None:
@@ -107,7 +110,7 @@ def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], so
 
 def _capture_model(
     config: Config, command: Sequence[str], environment: Mapping[str, str]
-) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
+) -> tuple[tuple[dict[str, Array], tuple[TensorSpec, ...] | None], Invocation]:
     """Runs the command as worker 0 up to the construction of its Worker, which saves the model and exits."""
     with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
         path = Path(directory) / "model.safetensors"
@@ -131,4 +134,4 @@ def _capture_model(
             if "env:// rendezvous" in log_tail:
                 problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
             raise ConfigError(f"{problem}\n{log_tail}".strip())
-        return load_model(path)
+        return load_model(path), Invocation.load(path)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from os import PathLike
+from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
@@ -28,6 +29,7 @@ from pullpush.worker.connection import Connection
 from pullpush.worker.correction_files import CorrectionFiles
 from pullpush.worker.environment import (
     INITIAL_MODEL_VARIABLE,
+    Invocation,
     load_worker_config,
     resolve_worker_index,
     select_worker_state_directory,
@@ -83,6 +85,7 @@ class ArrayWorker:
         specs = tuple(specs or describe_arrays(tensors))
         if path := os.environ.get(INITIAL_MODEL_VARIABLE):
             save_model(path, tensors, specs)
+            Invocation.save_current(Path(path))
             raise SystemExit(0)
         record_worker_pid()
         self.config = load_worker_config(cluster_file)
