@@ -15,5 +15,8 @@ initializers, up to all passed after 3 gradient steps, and none after 50. Of 500
 
 **Open.** With another initializer, a narrow matrix is refused where `run` does not vary the seed: in a `torch.Generator` or a `RandomState`, under a wrapper that
 replaces `PYTHONPATH`, or after an edit of an imported module. The error names the file whose deletion skips the check.
+A row drawn from `RandomState(job_id)` and a trained row that native code loads from a replaced file give the same evidence: normal-looking values that differ from round 0,
+and repeat in every start whatever seed `run` alters. Accepting both was the attempt that caused WRONG-76. `run` refuses both, since that loses nothing and names a way on.
+Replacing the types `RandomState` and `torch.Generator` in the hooks was not tried: scripts test and pickle them, and every earlier extension of the hooks caused a regression.
 
 **Tests.** `tests/cli/test_resampled_head.py`, and `test_single_row_*` in `tests/cli/test_capture_trace.py`, with an expected failure for the open case.

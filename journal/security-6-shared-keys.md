@@ -15,6 +15,7 @@ considered and not built:
 | Landlock | It only grants whole subtrees. A script that may write checkpoints to its working directory may also write to `runs/` in it. |
 | A user and mount namespace that hides the keys | The worker could still edit the installed package, which a restarted server runs, or the user's shell profile. Hiding the operator's key would also break scripts that use `Client`. |
 
+The kernel cannot tell a worker that opens `replica-0.pem` from a restarted replica that does: both have the same user, groups and namespaces.
 A boundary needs a user or a container per worker, which takes privileges that the launcher does not have.
 
 **Test.** `test_worker_of_a_local_run_cannot_read_*` in `tests/cli/test_launcher_faults.py` is the expected failure.

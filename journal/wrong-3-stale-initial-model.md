@@ -33,5 +33,15 @@ An edit of an unseeded initializer that keeps the distribution passes ([HANG-130
 row's exact comparison does not apply to them. A finished run that is named with `--output-directory` still writes its outputs again, and says so.
 
 **Open.** A file newer than the run, with weights as close to a commit as a checkpoint, is ignored with a message. Under 64 values do not show a distribution.
+In each row, both executions give `run` the same evidence. The manual promises to resume the second, so refusing both is no fix.
+
+| Should be refused | Must resume | Evidence of both |
+|---|---|---|
+| The user replaces the weights' file with values W near a commit, and wants a run from W. | A job copies a worker's checkpoint, whose values are W, to that path. | The same bytes and times. Workers' local models are not stored, so W can be one. |
+| The user does so during a warm-up, while workers run. | A worker saves W there at that moment. | The same bytes and times. A file does not name its writer. |
+| An edit replaces an unseeded initializer with one of the same distribution. | An edit reorders the draws ([HANG-130](hang-130-refused-resumptions.md), which refusing caused). | An edited script, and other values of that distribution. |
+| A setting changes the scale of a few random values, and the seed changes too. | Only the seed changes. | Values that either initializer can give. A test would refuse some seeds. |
+
+Only the user's intent separates the first two rows, and only the meaning of the code the others.
 
 **Tests.** `tests/cli/test_run_identity.py`, and `tests/cli/test_capture_trace.py`, which has the expected failure.

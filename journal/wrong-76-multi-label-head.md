@@ -15,6 +15,9 @@ The tester of the recent changes showed that heads with 8 or more labels passed 
 values are in a file that the script read, or if it read a new or changed file. It remains for seeds that `run` cannot vary.
 
 **Open.** Such a wide head still passes if `run` does not see its file: a native library opens it, or a wrapper replaces `PYTHONPATH`.
+`run` then sees an unedited script, no new file, and an untrained-looking matrix that repeats in every start and differs from round 0. A script that draws that matrix from
+`RandomState(job_id)`, or from any seeded generator under such a wrapper, gives the same models and the same trace, and the manual promises to resume it. Refusing both
+would turn this bug into [HANG-93](hang-93-narrow-head.md) for every layer. Tracing system calls would separate them, but needs `ptrace`, which containers often forbid; it was not tried.
 
 **Cost.** Where `run` does not vary the seed, a narrow matrix without a default initializer is refused after a change of seed ([HANG-93](hang-93-narrow-head.md)).
 
