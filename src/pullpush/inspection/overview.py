@@ -53,6 +53,8 @@ class Overview(Struct, kw_only=True):
     servers: dict[str, bool] = {}
     """Whether each server answers both this machine and the leader."""
     replicas: dict[str, ReplicaOverview] = {}
+    removed_replicas: list[str] = []
+    """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
     left_out_workers: list[LeftOutWorker] = []
 
 
@@ -143,14 +145,17 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
             overview.round = head.round
             overview.model_hash = head.model_hash
             overview.planned_rounds = leader.rounds - (head.schedule_round - head.round)
-    for server in config.get_servers("replica"):
-        overview.replicas[server.name] = ReplicaOverview(None, None, "unreachable")
-        if replica := health.replicas.get(server.name):
+    view = ReplicaView(config, health.replicas)
+    overview.removed_replicas = sorted(view.replica_sets.names - config.servers.keys())
+    # Only the client learns the address of a removed replica, from the others.
+    statuses = (client.get_replica_statuses() if overview.removed_replicas else {}) | health.replicas
+    unreachable.update(name for name in overview.removed_replicas if not statuses.get(name))
+    for name in (*(server.name for server in config.get_servers("replica")), *overview.removed_replicas):
+        overview.replicas[name] = ReplicaOverview(None, None, "unreachable")
+        if replica := statuses.get(name):
             if problem := replica.problem or (None if replica.is_ready else "catching up"):
-                unreachable.discard(server.name)  # The leader lists it for that problem.
+                unreachable.discard(name)  # The leader lists it for that problem.
             round_number = replica.head.round if replica.head else None
-            overview.replicas[server.name] = ReplicaOverview(
-                round_number, replica.free_bytes, problem, replica.is_loaded
-            )
-    overview.servers = {name: name not in unreachable for name in config.servers}
-    return ReplicaView(config, health.replicas)
+            overview.replicas[name] = ReplicaOverview(round_number, replica.free_bytes, problem, replica.is_loaded)
+    overview.servers = {name: name not in unreachable for name in (*config.servers, *overview.removed_replicas)}
+    return view

@@ -40,6 +40,8 @@ def format_overview(overview: Overview) -> str:
             details = details if replica.is_loaded else ["reading its disk"]
             details += [f"{replica.free_bytes / 1e9:,.1f} GB free", *filter(None, [replica.problem])]
             rows.append(("Replica", f"{name}: {', '.join(details)}"))
+    if names := ", ".join(overview.removed_replicas):
+        rows.append(("Warning", f"the run still counts {names}, since only commits change its replicas; keep it up"))
     if leader and leader.membership_problem:
         rows.append(("Warning", leader.membership_problem))
     rows += [("Warning", text) for text in describe_left_out_workers(overview.left_out_workers)]

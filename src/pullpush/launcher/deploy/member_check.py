@@ -16,10 +16,10 @@ def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
     """Yields each difference between `config`, the committed membership and the members that etcd reports."""
     head = ReplicaView(config, health.replicas).newest_head
     membership = head.membership if head else None
-    if head and head.commit.is_final:
-        return
     if membership and set(membership.replicas) != {server.name for server in config.get_servers("replica")}:
         yield f"the run stores its rounds on {', '.join(membership.replicas)}, not on the replicas of {config.path}"
+    if head and head.commit.is_final:
+        return
     listed_urls = list_peer_urls(config.servers.values())
     revision = ((membership and membership.file_version) or FileVersion()).revision
     if names := sorted(
