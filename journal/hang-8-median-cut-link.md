@@ -6,9 +6,9 @@
 attempt, and without a quorum there is no attempt.
 
 **Fix.** A worker whose upload has failed for 4 s reports that to the leader. After reports from more than f workers,
-the owners move to the leader's site for five minutes. Fewer reports move nothing, or faulty workers could steer all
+the owners move to the leader's site. Fewer reports move nothing, or faulty workers could steer all
 uploads to one site; `status` names those workers.
 
-**Cost.** Every five minutes of a lasting cut, one round waits for the reports again.
+**Cost.** One round waits for the reports. Since [HANG-136](hang-136-unreachable-aggregator.md), workers repeat them for as long as the cut lasts.
 
 **Test.** `tests/server/test_aggregator_faults.py`.

@@ -78,6 +78,29 @@ def test_median_commits_with_a_cut_link_between_two_sites(tmp_path):
         assert all(executor.map(train_round, workers, timeout=90))
 
 
+@pytest.mark.parametrize(("rule", "site_count"), [("spectral", 1), ("median", 1), ("spectral", 2)])
+def test_round_commits_without_an_aggregator_that_only_the_servers_reach(tmp_path, rule, site_count):
+    """HANG-136: in the workers' file, aggregator-0 has a port that refuses connections."""
+    tensors = {"weight": np.zeros(2 * 2**17, np.float32)}
+    run = RunSettings(rounds=3, local_steps=10, quorum=2)
+    options = {"worker_count": 2, "site_count": site_count, "aggregators_per_site": 2 // site_count}
+    with ThreadPoolExecutor(2) as executor, contextlib.ExitStack() as stack:
+        cluster = start_array_cluster(tmp_path, tensors, run, algorithm=AlgorithmSettings(rule=rule), **options)
+        document = stack.enter_context(cluster).config.document
+        closed_socket = stack.enter_context(socket.socket())
+        closed_socket.bind(("127.0.0.1", 0))
+        servers = tuple(
+            replace(server, port=closed_socket.getsockname()[1]) if server.name == "aggregator-0" else server
+            for server in document.servers
+        )
+        replace(document, servers=servers).save(path := tmp_path / "workers.toml")
+
+        def train_first_round(index):
+            return train_round(stack.enter_context(pullpush.ArrayWorker(tensors, path, index=index)))
+
+        assert all(executor.map(train_first_round, range(2), timeout=60))
+
+
 def test_truncated_and_revoked_uploads_are_recorded(tmp_path):
     """OTHER-3"""
     tensors = {"weight": np.zeros(512, np.float32)}

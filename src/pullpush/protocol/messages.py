@@ -105,6 +105,8 @@ class WorkerReport(Struct, frozen=True):
     waited_seconds: Seconds | None = None
     """From the worker's last step in `round` until now."""
     discarded_seconds: Seconds = 0.0
+    aggregator: str = ""
+    """The one that is unreachable."""
 
 
 class Receipt(Struct, frozen=True, array_like=True):

@@ -65,7 +65,7 @@ _OPERATOR = ("operator",)
 _READERS = ("coordinator", "aggregator", "replica", "operator")
 
 # Every server
-PING = MessageRoute[None, float]("ping", _OPERATOR)
+PING = MessageRoute[None, float]("ping", (*_OPERATOR, *_WORKER))
 MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
 STORED_REPLICAS = MessageRoute[None, dict[str, Record]]("stored-replicas", ("replica",))

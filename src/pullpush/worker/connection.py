@@ -22,6 +22,8 @@ from pullpush.transport.credentials import Identity
 _JOIN_ERRORS = {"revoked": RunFailedError, "version": ConfigError, "forked": IntegrityError}
 _WARNING_SECONDS = 30.0
 _CONFIRMATION_SECONDS = 1.0
+_PROBE_SECONDS = 4.0
+"""The leader has replaced a lost aggregator by then, so the fault is in this worker's link to it."""
 
 _logger = logging.getLogger(__name__)
 
@@ -49,6 +51,7 @@ class Connection:
         self._leaders: dict[str, tuple[Announcement, ClientWebSocketResponse]] = {}
         self._leader_name = ""
         self._confirmation: asyncio.Task[None] | None = None
+        self._probes: dict[str, asyncio.Task[None]] = {}
         self.error: PullPushError | None = None
         """Why this worker cannot continue."""
         self._last_problem = "no coordinator leads the run"
@@ -188,6 +191,20 @@ class Connection:
                 async with asyncio.timeout(1):
                     # Cancelling a send would cancel the future on which aiohttp's later sends wait for a full buffer.
                     await asyncio.shield(start_task(leader[1].send_bytes(msgspec.msgpack.encode(report))))
+
+    def start_probing(self, aggregator: str) -> None:
+        """After a failed transfer, reports `aggregator` to the leader until it answers or the leader has lost it."""
+        if aggregator not in self._probes or self._probes[aggregator].done():
+            self._probes[aggregator] = start_task(self._probe_aggregator(aggregator))
+
+    async def _probe_aggregator(self, name: str) -> None:
+        await asyncio.sleep(_PROBE_SECONDS)
+        while self.announcement and name in self.announcement.placement.incarnations:
+            with contextlib.suppress(UnavailableError):
+                await self.transport.call(name, routes.PING, None, idle_seconds=_PROBE_SECONDS)
+                return
+            await self.send_report(WorkerReport("unreachable", self.announcement.head.round + 1, aggregator=name))
+            await asyncio.sleep(_PROBE_SECONDS)
 
     def get_placement(self) -> Placement | None:
         """Returns the announced placement, or None while it has no aggregators for this worker's site."""

@@ -82,7 +82,11 @@ class Downloader:
 
     async def _fetch_blob(self, name: str, path: str) -> Bytes:
         async with self._catch_up_slots:
-            return await self._connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+            try:
+                return await self._connection.transport.fetch(name, path, idle_seconds=DOWNLOAD_IDLE_SECONDS)
+            except UnavailableError:
+                self._connection.start_probing(name)
+                raise
 
     def _start_prefetch(self) -> None:
         connection = self._connection

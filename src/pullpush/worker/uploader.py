@@ -9,7 +9,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, race
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import ContributionHeader, WorkerReport
+from pullpush.protocol.messages import ContributionHeader
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.worker.connection import Connection
 from pullpush.worker.transfers import TransferSlots
@@ -17,8 +17,6 @@ from pullpush.worker.transfers import TransferSlots
 _FINAL_REFUSALS = ("non-finite", "wrong-run", "wrong-parent", "wrong-size", "wrong-steps", "late", "revoked")
 _UPLOAD_RETRY_SECONDS = 3 * RETRY_SECONDS
 _MAX_DUPLICATE_RETRY_SECONDS = 5.0
-_UNREACHABLE_REPORT_SECONDS = 4.0
-"""The leader has replaced a lost aggregator by then, so the fault is in this worker's link to it."""
 
 
 class Uploader:
@@ -78,7 +76,6 @@ class Uploader:
         path = routes.CONTRIBUTE.get_path(index)
         headers = {CONTRIBUTION_HEADER: msgspec.json.encode(header).decode()}
         duplicate_retry_seconds = _UPLOAD_RETRY_SECONDS
-        report_at: float | None = None
         while True:
             retry_seconds = _UPLOAD_RETRY_SECONDS
             try:
@@ -98,10 +95,7 @@ class Uploader:
                     retry_seconds = duplicate_retry_seconds
                     duplicate_retry_seconds = min(2 * duplicate_retry_seconds, _MAX_DUPLICATE_RETRY_SECONDS)
             except UnavailableError:
-                if report_at is not None and time.monotonic() >= report_at:
-                    await self._connection.send_report(WorkerReport("unreachable", header.round))
-                    report_at = None
-                report_at = report_at or time.monotonic() + _UNREACHABLE_REPORT_SECONDS
+                self._connection.start_probing(name)
             await asyncio.sleep(retry_seconds)
 
     def _set_refusal(self, reason: str | None) -> None:

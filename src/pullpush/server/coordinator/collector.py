@@ -6,6 +6,7 @@ from collections.abc import Callable, Set
 
 import msgspec
 
+from pullpush.algorithm.rules import create_rule
 from pullpush.concurrency import Signal
 from pullpush.errors import RunFailedError
 from pullpush.protocol.messages import AggregatorReport, Announcement, Placement, WorkerReport
@@ -13,6 +14,7 @@ from pullpush.server.coordinator.aggregator_links import AggregatorLinks
 from pullpush.server.coordinator.exchange import Exchange
 from pullpush.server.coordinator.fleet import Fleet
 from pullpush.server.coordinator.placement import place_slices
+from pullpush.server.coordinator.reachability import Exclusions, Reachability
 from pullpush.server.coordinator.round_state import RoundState
 from pullpush.server.coordinator.schedule_votes import find_outvoted_workers
 from pullpush.server.coordinator.term import Term
@@ -36,6 +38,8 @@ class Collector:
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
+        self._reachability = Reachability()
+        self._exclusions = Exclusions()
         self.state: RoundState
         self._outvoted_workers: set[int] = set()
         self.open_round()
@@ -51,7 +55,6 @@ class Collector:
         self.state = RoundState(
             term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds, head.commit.next_local_steps
         )
-        self._cut_off_workers: set[int] = set()
         self.abandoned_count = 0
         """Of this round's attempts."""
         self.opened_at = time.monotonic()
@@ -75,12 +78,14 @@ class Collector:
             if state.config is not term.config:
                 state.config = term.config
                 self.update_placement()
+            self._update_exclusions()
             previous_deadline_at = state.deadline_at
             if state.number == self._first_round and term.run.head.next_deadline_seconds is not None:
                 state.shorten_inherited_deadline(time.monotonic())
             expected = self.fleet.get_expected(state.number, term.run.revoked)
             decision = state.check_seal(time.monotonic(), self.fleet.connected, expected)
             self.wait_reason = decision.reason + self._describe_missing_workers()
+            self.wait_reason += self._reachability.describe_reports()
             if decision.should_seal:
                 self.sealed_at = time.monotonic()
                 return
@@ -117,14 +122,16 @@ class Collector:
         """Places the slices on the live aggregators, and announces that."""
         term = self._term
         if self._is_placing:
+            has_cut_link = self._exclusions.has_cut_link and create_rule(term.config.algorithm).is_coordinate_wise
             placement = place_slices(
                 term.config,
                 term.run.slicing,
                 self.links.live,
                 # Before the first upload slices may move, so that an aggregator that has just started takes its share.
                 previous=self.state.placement if self.state.has_receipts else None,
-                owner_site=term.service.spec.site if self.exchange.is_pinned else None,
+                owner_site=term.service.spec.site if self.exchange.is_pinned or has_cut_link else None,
                 slow_sites=self.exchange.slow_sites,
+                exclusions=self._exclusions,
             )
         else:
             placement = Placement(incarnations=dict(self.links.live))
@@ -134,22 +141,22 @@ class Collector:
     def add_worker_report(self, worker: int, report: WorkerReport) -> None:
         """Takes a worker's report."""
         if report.kind == "unreachable":
-            if report.round == self.state.number:
-                self._cut_off_workers.add(worker)
-                self._move_unreachable_owners()
+            if report.aggregator in self.links.live:
+                self._reachability.add_report(report.aggregator, worker, time.monotonic())
             return
         self.fleet.add_report(worker, report, self.state.number)
         if report.kind == "diverged":
             self.state.refusals[worker] = "non-finite"
             self.changed.notify()
 
-    def _move_unreachable_owners(self) -> None:
-        """Moves the owners to the leader's site if workers upload to them directly, and more than f cannot."""
-        is_open = self.state.placement.is_gathered and self._term.attempt_id is None
-        if is_open and len(self._cut_off_workers - self._term.run.revoked) > self._term.config.byzantine_count:
-            self._cut_off_workers.clear()
-            self.exchange.pin_owners()
+    def _update_exclusions(self) -> None:
+        """Moves slices off the aggregators that workers cannot reach. Call it only while no attempt is sealed."""
+        workers = self.fleet.connected - self._term.run.revoked
+        self._reachability.remove_outdated_reports(self.links.live, workers, time.monotonic())
+        previous, self._exclusions = self._exclusions, self._reachability.find_exclusions(self._term.config, workers)
+        if self._exclusions.owners - previous.owners or (self._exclusions.has_cut_link and not previous.has_cut_link):
             self.state.placement = msgspec.structs.replace(self.state.placement, owners=[])
+        if self._exclusions != previous:
             self.update_placement()
 
     def _add_report(self, aggregator: str, report: AggregatorReport) -> None:

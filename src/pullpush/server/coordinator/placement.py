@@ -8,6 +8,7 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.config import Config
 from pullpush.protocol.layout import Layout
 from pullpush.protocol.messages import Placement
+from pullpush.server.coordinator.reachability import Exclusions
 from pullpush.storage.model_state import Slicing
 
 MIN_SLICE_VALUES = 2**17
@@ -32,35 +33,41 @@ def place_slices(
     previous: Placement | None = None,
     owner_site: str | None = None,
     slow_sites: Set[str] = frozenset(),
+    exclusions: Exclusions | None = None,
 ) -> Placement:
     """Assigns slices to the `live` aggregators (name to incarnation), moving only what `previous` lost.
 
     A site with no live aggregator borrows other sites'. Owners rotate over the sites, which spreads the traffic
     between sites, unless `owner_site` is given. `slow_sites` own nothing, which takes a third off what they send.
+    `exclusions` are ignored where they would leave no aggregator.
     """
     aggregators = [server for server in config.get_servers("aggregator") if server.name in live]
     if not aggregators:
         return Placement()
+    exclusions = exclusions or Exclusions()
     sites: dict[str, list[str]] = {}
     for site in dict.fromkeys([*config.worker_sites, *(server.site for server in config.servers.values())]):
-        names = [server.name for server in aggregators if server.site == site]
-        names = names or [server.name for server in aggregators]
+        reachable = [server for server in aggregators if (site, server.name) not in exclusions.site_aggregators]
+        candidates = {server.name: server.site for server in reachable or aggregators}
+        names = [name for name in candidates if candidates[name] == site] or list(candidates)
         kept = previous.sites.get(site, []) if previous else []
-        loads = Counter(name for name in kept if name in live)
+        loads = Counter(name for name in kept if name in candidates)
         sites[site] = []
         for index in slicing.indices:
-            if kept and kept[index] in live:
+            if kept and kept[index] in candidates:
                 sites[site].append(kept[index])
             else:
                 # A site's first host also has the replica, so the channels go to its last.
                 ordered = reversed(names) if slicing.get_channel(index) else names
                 sites[site].append(min(ordered, key=loads.__getitem__))
                 loads[sites[site][-1]] += 1
+    is_gathered = create_rule(config.algorithm).is_coordinate_wise
+    if is_gathered:
+        aggregators = [server for server in aggregators if server.name not in exclusions.owners] or aggregators
     owner_sites = list(dict.fromkeys(server.site for server in aggregators))
     if owner_site in owner_sites:
         owner_sites = [owner_site]
     owner_sites = [site for site in owner_sites if site not in slow_sites] or owner_sites
-    is_gathered = create_rule(config.algorithm).is_coordinate_wise
     owners = []
     for index in slicing.indices:
         site = owner_sites[index % len(owner_sites)]
