@@ -6,20 +6,49 @@ from typing import Any
 from torch import Tensor
 from torch.optim import Optimizer
 
-OptimizerStates = dict[Optimizer, dict[Tensor, Any]]
+OptimizerStates = dict[Optimizer, tuple[dict[Tensor, Any], list[dict[str, Any]]]]
+"""The state by parameter, and the numbers and tensors of each parameter group."""
+
+_SCHEDULED_KEYS = {"lr", "initial_lr", "momentum", "weight_decay"}
+
+
+class GroupStateTracker:
+    """Finds the entries of the parameter groups that steps change. Prodigy keeps a part of its state there."""
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self.keys: set[str] = set()
+        self._optimizer = optimizer
+        self._previous_groups: list[dict[str, Any]] = []
+
+    def begin_step(self) -> None:
+        """Call before `optimizer.step`."""
+        self._previous_groups = [dict(group) for group in self._optimizer.param_groups]
+
+    def finish_step(self) -> None:
+        """Call after `optimizer.step`. A tensor may have changed in place."""
+        for previous, group in zip(self._previous_groups, self._optimizer.param_groups, strict=False):
+            self.keys.update(
+                key for key, value in group.items() if value is not previous.get(key) or type(value) is Tensor
+            )
 
 
 def copy_states(optimizer: Optimizer) -> OptimizerStates:
     """Returns a copy for `restore_states`."""
-    return {part: _copy_state(part.state) for part in _list_optimizers(optimizer)}
+    return {
+        part: (_copy_state(part.state), [_copy_numbers(group) for group in part.param_groups])
+        for part in _list_optimizers(optimizer)
+    }
 
 
-def restore_states(optimizer: Optimizer, states: OptimizerStates) -> None:
-    """Also clears the gradients. `states` can be restored again."""
+def restore_states(optimizer: Optimizer, states: OptimizerStates, group_keys: set[str]) -> None:
+    """Also restores the groups' entries `group_keys`, and clears the gradients. `states` can be restored again."""
     optimizer.zero_grad()
     for part in _list_optimizers(optimizer):
+        state, groups = states.get(part, ({}, []))
         part.state.clear()
-        part.state.update(_copy_state(states.get(part, {})))
+        part.state.update(_copy_state(state))
+        for group, saved in zip(part.param_groups, groups, strict=False):
+            group.update({key: value for key, value in _copy_numbers(saved).items() if key in group_keys})
 
 
 def list_state_tensors(optimizer: Optimizer) -> list[Tensor]:
@@ -37,3 +66,11 @@ def _list_optimizers(optimizer: Optimizer) -> list[Optimizer]:
 
 def _copy_state(state: dict[Tensor, Any]) -> dict[Tensor, Any]:
     return {parameter: copy.deepcopy(values) for parameter, values in state.items()}
+
+
+def _copy_numbers(group: dict[str, Any]) -> dict[str, Any]:
+    return {
+        key: value.detach().clone() if isinstance(value, Tensor) else value
+        for key, value in group.items()
+        if key not in _SCHEDULED_KEYS and (isinstance(value, int | float) or type(value) is Tensor)
+    }

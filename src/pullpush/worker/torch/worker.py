@@ -5,6 +5,7 @@ from contextlib import closing
 from os import PathLike
 from typing import Self
 
+import numpy as np
 import torch
 from torch import nn
 
@@ -17,8 +18,15 @@ from pullpush.worker.torch.batches import Batch, repeat_batches
 from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.drift_correction import DriftCorrection
+from pullpush.worker.torch.gradient_scalers import GradientScalers
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
-from pullpush.worker.torch.optimizer_state import OptimizerStates, copy_states, list_state_tensors, restore_states
+from pullpush.worker.torch.optimizer_state import (
+    GroupStateTracker,
+    OptimizerStates,
+    copy_states,
+    list_state_tensors,
+    restore_states,
+)
 from pullpush.worker.torch.schedule import Schedule
 from pullpush.worker.torch.schedule_checks import (
     Scheduler,
@@ -40,6 +48,9 @@ from pullpush.worker.torch.tensors import (
 )
 from pullpush.worker.torch.weight_copies import check_optimizer
 from pullpush.worker.torch.write_back import WriteBackDetector
+
+_MAX_WEIGHT_GROWTH = 100
+"""Finite weights have diverged if a round multiplies the largest, or 1 if that is more, by this factor."""
 
 
 class Worker:
@@ -119,6 +130,10 @@ class Worker:
         self._excess_step_count = 0
         """The steps that a warm start has undone, less those that rounds have lacked since."""
         self._stall_detector = StallDetector(optimizer, self.index)
+        self._scalers = GradientScalers()
+        self._has_overflowed = False
+        """Whether this attempt has diverged, although its weights may be finite."""
+        self._group_state = GroupStateTracker(optimizer)
         self._write_back_detector = WriteBackDetector(optimizer)
         self._hooks = [
             optimizer.register_step_pre_hook(self._begin_step),
@@ -166,6 +181,7 @@ class Worker:
                 "iterate(), not around it, or close the Worker before training further"
             )
         self._is_stepping = True
+        self._group_state.begin_step()
         if not self._has_begun:
             self._initial_samples = None  # A trial step, as before timing or compiling, is meant to be discarded.
 
@@ -173,6 +189,7 @@ class Worker:
         # The hooks can run twice for an optimizer that calls `super().step()`.
         is_stepping = self._is_stepping
         self._is_stepping = False
+        self._group_state.finish_step()
         # A scaler calls a fused optimizer even for a skipped step, and signals the skip through `found_inf`.
         if is_stepping and self.round and not getattr(optimizer, "found_inf", None):
             if self._bypass_detector:
@@ -217,13 +234,17 @@ class Worker:
             self._undo_steps()
             self._prepare_round(self.round)
             return True
+        elif self._scalers.count_batch() and self.step_count > 0:  # Without a step, the data is at fault.
+            self._has_overflowed = True
         elif not self._stall_detector.count_batch():
             return True
-        elif not _are_finite(self._model.parameters()):
+        else:
+            self._has_overflowed = self._has_excessive_weights()
+        if self._has_overflowed:
             # The loop skips every step from here on. The servers refuse this update, which resets the worker.
             self.step_count = self.round.local_steps
         if self.array_worker.is_round_over(self.step_count) or self._has_used_step_budget(self.round):
-            self._finish_round(self.round)
+            self._finish_round(self.round, is_stalled=batch_step_count == 0)
             self._begin_round()
         else:
             self._schedule.begin_step(self.step_count)
@@ -284,10 +305,10 @@ class Worker:
     def _undo_steps(self) -> None:
         if self.round and self.round.number == 1:
             self._excess_step_count += self.step_count
-        restore_states(self._optimizer, self._round_start_state or self._initial_state)
+        restore_states(self._optimizer, self._round_start_state or self._initial_state, self._group_state.keys)
         self._load_start()
 
-    def _finish_round(self, current: Round) -> None:
+    def _finish_round(self, current: Round, *, is_stalled: bool) -> None:
         check_ownership(self._model, self._optimizer)
         self._write_back_detector.check_weights()
         if self._batch_norm:
@@ -296,6 +317,8 @@ class Worker:
         if self._on_round_end:
             self._on_round_end(self.array_worker)
             self._schedule.check_rates()
+        if self._has_overflowed:
+            self.array_worker.parameters[0] = np.nan
         step_count = self.step_count
         if self._has_used_step_budget(current):  # The undone steps make up for any that are below the minimum.
             step_count = max(step_count, self.array_worker.min_local_steps)
@@ -305,13 +328,28 @@ class Worker:
         outcome = self.array_worker.finish_round(step_count, rate_sums, schedule_digest=self._schedule.compute_digest())
         # No server checks the update of a worker that is late.
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
-            restore_states(self._optimizer, self._initial_state)
+            self._has_overflowed = False
+            self._reset_optimizer()
+            self._scalers.reset_scales(min_scale=1)
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
         elif not _are_finite(tensor for tensor in list_state_tensors(self._optimizer) if tensor.ndim > 0):
-            restore_states(self._optimizer, self._initial_state)  # A squared gradient overflowed, but no weight did.
+            self._reset_optimizer()  # A squared gradient overflowed, but no weight did.
+        elif is_stalled and self.step_count > 0 and not outcome.is_included:
+            self._reset_optimizer()  # A large momentum could make every later round stall after its first steps.
+
+    def _reset_optimizer(self) -> None:
+        restore_states(self._optimizer, self._initial_state, self._group_state.keys)
+
+    def _has_excessive_weights(self) -> bool:
+        """The loss overflows before the weights do, so a loop that skips such losses keeps them finite."""
+        limit = _MAX_WEIGHT_GROWTH * float(np.abs(self.array_worker.start).max(initial=1))
+        weights = [weight.detach() for weight in self._model.parameters() if weight.requires_grad and weight.numel()]
+        return not all(float(weight.abs().max()) < limit for weight in weights)
 
     def _has_diverged(self) -> bool:
+        if self._has_overflowed or self._has_excessive_weights():
+            return True
         return not _are_finite([*get_tensors(self._model).values(), *list_state_tensors(self._optimizer)])
 
 

@@ -1,0 +1,37 @@
+"""Repairs a gradient scaler after a divergence: see journal/hang-132-collapsed-scale.md."""
+
+from functools import cached_property
+
+from torch.amp.grad_scaler import GradScaler
+
+from pullpush.worker.torch.instances import find_instances
+
+_MIN_SCALE = 2.0**-24
+"""Below this scale, a gradient of 1 underflows float16."""
+_RESET_SCALE = 2.0**16
+_CHECK_INTERVAL = 8
+"""Reading a scale waits for the device."""
+
+
+class GradientScalers:
+    """The script's scalers. Each batch that overflows halves the scale, and a scale of 0 never grows again."""
+
+    def __init__(self) -> None:
+        self._batch_count = 0
+
+    def count_batch(self) -> bool:
+        """Call after a batch without a step. Returns whether a scale had collapsed; it has then been reset."""
+        self._batch_count += 1
+        return self._batch_count % _CHECK_INTERVAL == 0 and self.reset_scales(_MIN_SCALE)
+
+    def reset_scales(self, min_scale: float) -> bool:
+        """Returns whether any scale was below `min_scale`. One that is too high only costs a few skipped steps."""
+        used_scalers = (scaler for scaler in self._scalers if getattr(scaler, "_scale", None) is not None)
+        scalers = [scaler for scaler in used_scalers if scaler.get_scale() < min_scale]
+        for scaler in scalers:
+            scaler.load_state_dict(scaler.state_dict() | {"scale": _RESET_SCALE})
+        return bool(scalers)
+
+    @cached_property
+    def _scalers(self) -> list[GradScaler]:
+        return find_instances(GradScaler)
