@@ -69,8 +69,20 @@ The battery's first run of every attack on seeds 3 and 9 showed more collapses. 
 The state grows by 4 KB per worker. About 70 honest runs with a dominant shard, with step schedules, warm restarts, late joiners and AdamW, lost at most 0.6 points under a prototype.
 An honest worker above the cap whose updates are noise of over 2.6 times the (f + 1)-th largest norm, as with a far smaller batch, now gets no weight.
 
-**Still open.** Flipped labels and late reversals cost up to 14 points more than absence, and small changes of the deadline move these runs by up to 10.
-A shard with 67% of the data that flips its labels leaves 7%. It left 49% before [ACCURACY-30](accuracy-30-honest-dominant-shard.md), when the rule also filtered honest shards of that size.
+Flipped labels and late reversals still cost up to 14 points more than absence, and small changes of the deadline move these runs by up to 10.
+A shard with 67% of the data that flips its labels then left 7%. It left 49% before [ACCURACY-30](accuracy-30-honest-dominant-shard.md), when the rule also filtered honest shards of that size.
 
 The new tests are in tests/algorithm/test_opposition.py and test_dominant_shards.py, with `test_noise_from_the_largest_shards_costs_little_more_than_their_absence` and
 `test_largest_shards_that_add_a_shift_to_their_own_updates_do_not_destroy_the_model`.
+
+## The exemption that came back
+
+That shard's persistence reached 1.5 in round 20, which removed half of its exemption. The model then followed it less, the persistence fell, and by round 100 the shard had all of its weight again.
+A loss for persistence now counts six times its square, and the part above 1 delays the recovery. With 20 workers on seed 3, the demo's `label-flip` leaves 51.0 and not 8.4, against 53.0 for absence.
+`test_dominant_shard_with_persistent_deviations_does_not_regain_its_weight` shows it.
+
+A stronger variant treated the loss for the component along the displacement in the same way. It also raised `targeted-label-flip` on seed 9 from 59.5 to 70.0, and changed 48 honest runs with a dominant shard by -0.5 to 0.4 points.
+It was not adopted: a dominant shard's pure noise has such a component too, and `test_dominant_shard_is_filtered_only_if_it_is_opposed_from_the_start` failed.
+
+**Still open.** The demo's attackers train without drift correction. With it, the same shard leaves 21%, and one with 36% of the data 53%, or 32 and 16 points less than absence.
+Its trust, persistence, norm and cosines with the other workers and with the displacement then stay in the range of honest shards, so no threshold on them separates the two.

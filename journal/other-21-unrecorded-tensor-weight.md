@@ -20,9 +20,18 @@ On synthetic noise with one small tensor, 0 of 60 runs lose any weight in rounds
 On noise for 12 workers and 16 tensors, 69 of 30,000 runs lost weight in that round. That cosine must now exceed 0.8, which leaves 2; round 1 has 11, as before. Of five simulated attacks on a small tensor, one costs 0.14 more.
 `test_single_cosine_that_chance_can_give_costs_no_weight` shows it.
 
+**The fix of the fault tests' failures.** Round 1 has no cosine. The limit of a tensor grows with its share of the norm, and that share came from the same 32 values as the limit itself,
+so one small sketch lowered the limit with its third power. The share is now at least that of the exact norms. On the fault suite's own marks and sketch seed, with 7 to 12 contributors:
+
+| Synthetic runs with a weight over 1.5% off its record | Before | After |
+|---|--:|--:|
+| 10,000 of 3 rounds | 5 | 0 |
+| 120 of 200 rounds | 2 | 0 |
+
+That probably explains seed 6501. This change was once rejected, because flipped labels on a dominant shard left 34% and not 60% in two of five runs. That row is chaotic: it now gave 38% without the change and 57% with it.
+Attacks on a small tensor change by at most 0.1 points on three seeds. `test_sketches_that_understate_one_of_equal_tensors_cost_no_weight` shows it.
+
 **What remains, and why.**
 
-- The first 20 rounds are unchanged. With the wider limit from round 1 on, a weak attack cost 2.8 points and not 1.9 (ACCURACY-2).
-- In a synthetic model of the fault suite's 16 tensors, 4 of 150 runs of 200 rounds still lower a weight, against 6 before, because the sketches sometimes understate a tensor's share. That probably explains seed 6501.
-  Also using the exact norms' shares gave 0 of 150, but flipped labels on a dominant shard then left 34% in two of five runs, and not about 60%. It was not adopted.
+- In a small tensor, the first 20 rounds are unchanged. With the wider limit from round 1 on, a weak attack cost 2.8 points and not 1.9 (ACCURACY-2).
 - A worker with a real bias in one tensor loses weight there on purpose. Recording that needs a new field and protocol version, since replicas compare decoded records, and an older one would drop the field.

@@ -65,6 +65,12 @@ def test_dominant_shard_that_reverses_its_updates_mid_run_does_not_destroy_the_m
     assert measure_accuracy(attack="flip-update", **options) > measure_accuracy(attack="absent", **options) - 25
 
 
+def test_dominant_shard_with_persistent_deviations_does_not_regain_its_weight():
+    """ACCURACY-8. This is the attack of `pullpush demo`, from a shard with 67% of the data."""
+    expected = measure_accuracy(attack="absent", seed=3, **LARGEST_SHARDS)
+    assert measure_accuracy(attack="label-flip", is_uncorrected=True, seed=3, **LARGEST_SHARDS) > expected - 6
+
+
 def test_largest_shards_that_copy_an_outlier_do_not_destroy_the_model_in_the_first_rounds():
     scenario = Scenario(seed=32, **SCENARIOS["long-tail"])
     options = AttackOptions(attack="shift-constant", strength=0.1, is_copying=True, has_largest_shards=True)

@@ -1,8 +1,11 @@
 """The filter of single tensors, on 20 workers. The last of their tensors is small."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from harness.sketch_fleet import Fleet
+from pullpush.algorithm.linear_algebra import normalize_rows
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.algorithm.rules.tensor_filter import filter_tensors
@@ -30,8 +33,11 @@ def test_honest_worker_at_the_limit_keeps_a_measurable_weight():
     for _ in range(20):
         state = FilterState(EMPTY_RULE_STATE, 10, tensor_count=2)
         rounds = generator.standard_normal((60, *state.tensor_sums.shape), np.float32) * np.float32([[1], [1e-6]])
-        factors = [filter_tensors(state, np.arange(10), sketches, np.ones(10), np.ones(10), 1) for sketches in rounds]
-        assert np.min(factors) >= 1e-3
+        for sketches in rounds:
+            inputs = SimpleNamespace(
+                workers=np.arange(10), tensor_sketches=sketches, squared_norms=(sketches**2).sum(2)
+            )
+            assert filter_tensors(state, inputs, np.ones((10, 2)), np.ones(10), np.ones(10), 1).min() >= 1e-3
 
 
 def test_worker_beyond_the_limit_keeps_a_measurable_weight():
@@ -60,3 +66,13 @@ def test_single_cosine_that_chance_can_give_costs_no_weight():
         sketches[0, :2] = 4 * next(directions)
 
     np.testing.assert_allclose(compute_tensor_factors(2, set_direction)[:, 0], 1, rtol=1e-5)
+
+
+def test_sketches_that_understate_one_of_equal_tensors_cost_no_weight():
+    """OTHER-21. A sketch of 32 values misses a norm by 12% on average."""
+    fleet = Fleet(12)
+    sketches = normalize_rows(fleet.generator.standard_normal((12, 16, TENSOR_SKETCH_SIZE))).astype(np.float32)
+    sketches[0, -1] *= 1.35
+    sketches[1:, -1] *= 0.8
+    result = fleet.compute_weights(fleet.draw_sketches(), tensor_sketches=sketches, squared_norms=np.ones((12, 16)))
+    np.testing.assert_allclose(result.weights[:, -1], result.weight_fractions / result.weight_fractions.sum(), 1e-5)

@@ -32,7 +32,7 @@ MIN_STEADY_GROWTH = 0.8
 PERSISTENCE_DECAY = 0.97
 PERSISTENCE_RANGE = (1.35, 1.6)
 """Persistence is the norm of a worker's sum of unit deviations from the weighted mean, over the median worker's. At
-these, none and all of the exemption is lost. Drift correction keeps an honest shard's near 1."""
+these, its loss is 0 and 1. Drift correction keeps an honest shard's near 1."""
 COMPONENT_RANGE = (0.36, 0.46)
 """The same for that sum's component along the model's displacement."""
 PERSISTENCE_WARMUP = 1.5
@@ -40,6 +40,9 @@ PERSISTENCE_WARMUP = 1.5
 DISPLACEMENT_COSINE_RANGE = (0.05, 0.12)
 """Both losses are scaled from 0 to 1 by the sum's cosine with the model's displacement. The deviations of an honest
 shard with too little weight persist too, but the model does not follow them."""
+MAX_PERSISTENCE_LOSS = 6.0
+"""Multiplies the square of the first loss. The part above 1 delays the recovery: the model no longer follows a capped
+shard, so the evidence against it fades although it has not changed."""
 MAX_PROJECTION_SHARE = 0.13
 """Times the square root of f, this is the largest share of the weight at which an honest shard stays within the group
 filter's limit along the model's displacements."""
@@ -97,7 +100,9 @@ def _compute_persistence_losses(state: FilterState, workers: Indices, unit_devia
     allowance = PERSISTENCE_WARMUP / max(state.aggregate_count, 1)
     norm_losses = np.interp(persistences - allowance, PERSISTENCE_RANGE, [0, 1])
     component_losses = np.interp(persistences * cosines - allowance, COMPONENT_RANGE, [0, 1])
-    losses: Doubles = np.maximum(norm_losses, component_losses) * np.interp(cosines, DISPLACEMENT_COSINE_RANGE, [0, 1])
+    scales = np.interp(cosines, DISPLACEMENT_COSINE_RANGE, [0, 1])
+    lasting_losses = MAX_PERSISTENCE_LOSS * (scales * norm_losses) ** 2
+    losses: Doubles = np.maximum(scales * np.maximum(norm_losses, component_losses), lasting_losses)
     return losses
 
 
@@ -151,7 +156,8 @@ def update_exemptions(state: FilterState, inputs: RuleInputs, trust: Doubles, cl
 def compute_exemption_factors(state: FilterState, inputs: RuleInputs, max_shard_weight: float) -> Doubles:
     """Returns the factor on each nominal weight that removes the lost part of its excess over the cap."""
     cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
-    factors: Doubles = 1 - state.exemption_rows[inputs.workers, -1] * np.maximum(1 - cap / inputs.shard_weights, 0)
+    losses = np.minimum(state.exemption_rows[inputs.workers, -1], 1)
+    factors: Doubles = 1 - losses * np.maximum(1 - cap / inputs.shard_weights, 0)
     return factors
 
 

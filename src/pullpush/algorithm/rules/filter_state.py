@@ -12,7 +12,7 @@ DISPLACEMENT_DECAYS = (1.0, 0.998, 0.985, 0.93)
 MAX_TENSOR_SUM_COUNT = 256
 """Per worker. In a model with more tensors, neighbors share a sum, so that the state fits into one message."""
 DIRECTION_SUM_SIZE = 256
-"""Per worker, in dominant_shards.py."""
+"""Per worker, in dominant_shards.py and new_data.py."""
 
 _ROW_SIZE = len(DEVIATION_SUM_DECAYS) * SKETCH_SIZE + 1
 _DISPLACEMENT_ROW_COUNT = len(DISPLACEMENT_DECAYS) // len(DEVIATION_SUM_DECAYS)
@@ -34,7 +34,7 @@ class FilterState:
     counts those aggregates. A row per worker follows, with the decayed sums of its deviations and the trust that it
     has yet to recover.
 
-    The other sections belong to damping.py, opposition.py, tensor_filter.py and dominant_shards.py.
+    The other sections belong to damping.py, opposition.py, tensor_filter.py, dominant_shards.py and new_data.py.
     """
 
     def __init__(self, stored: Floats, worker_count: int, tensor_count: int = 1) -> None:
@@ -52,6 +52,7 @@ class FilterState:
             (worker_count, tensor_count),
             (worker_count, 3),
             (worker_count, SKETCH_SIZE + 2),
+            (worker_count, 4 + DIRECTION_SUM_SIZE),
         ]
         trailer = np.append(shapes, -len(shapes))
         self.values = np.zeros(np.prod(shapes, axis=1).sum() + len(trailer), np.float32)
@@ -70,6 +71,7 @@ class FilterState:
         self.tensor_cosines = sections[6].reshape(worker_count, tensor_count)
         self.reversal_scores, self.recent_agreements, self.overshoots = sections[7].reshape(worker_count, -1).T
         self.persistence_sums, self.lead_rows = np.split(sections[8].reshape(worker_count, -1), [SKETCH_SIZE], axis=1)
+        self.relaxation_rows, self.previous_directions = np.split(sections[9].reshape(worker_count, -1), [4], axis=1)
 
     @property
     def aggregate_count(self) -> int:

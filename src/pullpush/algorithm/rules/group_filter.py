@@ -121,6 +121,7 @@ def filter_groups(
     group_size: int,
     *,
     max_supported_ratio: float,
+    fragmentation: float,
     is_long_sum: bool,
 ) -> Doubles:
     """Returns each sealed row's trust: below 1 in every group of `group_size` rows whose bias exceeds a limit.
@@ -132,7 +133,8 @@ def filter_groups(
     not explain has a limit too.
 
     A bias with support may reach `max_supported_ratio` times each limit, and is only scaled down to that. Rows that
-    are not sealed can give support, so a class keeps it when one of its holders misses a round.
+    are not sealed can give support, so a class keeps it when one of its holders misses a round. With a
+    `fragmentation` of 1, most honest biases have no support, so the median group's bias supports every direction.
     """
     trust = np.where(is_sealed, 1.0, _MIN_TRUST)
     gram = multiply_arrays(rows, rows.T)
@@ -159,6 +161,7 @@ def filter_groups(
         # Attackers obtain support by copying a part of one honest update, so support cannot lift the limits entirely.
         min_ratios = np.maximum(supported_bias_ratios, projection_ratios) / max_supported_ratio
         supports = SUPPORT_FACTOR * np.partition(unscaled_projections, -group_size - 1, axis=1)[:, -group_size - 1]
+        supports = np.maximum(supports, SUPPORT_FACTOR * fragmentation * median_bias)
         # The sketch's error alone would support a bias far below the limit.
         support_ratios = np.maximum(biases, bias_limit) / np.maximum(supports, 1e-6)
         bias_ratios = np.minimum(bias_ratios, support_ratios)

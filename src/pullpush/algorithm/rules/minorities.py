@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Floats
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 
 MIN_BIAS = 1.3
 """Of each member's projection on the members' common direction, in units of the median row's norm."""
@@ -21,6 +21,18 @@ MAX_BIAS_RATIO = 2.5
 """Of the largest member's projection to the smallest."""
 MAX_COMPONENT = 12.0
 """Of a residual along a displacement of the model, in multiples of the median row's component."""
+COSINE_GAP_RANGE = (0.5, 0.7)
+"""Of the median row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. Dirichlet
+shards stay below 0.45, and shards sorted by class exceed 0.75. See journal/accuracy-13-classes-of-few-workers.md."""
+
+
+def compute_fragmentation(rows: Floats, group_size: int) -> float:
+    """Returns 1 if most of the nonzero `rows` are in distinct clusters of 2 to `group_size` rows, and 0 if not."""
+    units = normalize_rows(rows[rows.any(axis=1)]).astype(np.float32)
+    if len(units) <= 4 * group_size:  # The median needs a large honest majority.
+        return 0.0
+    cosines = np.sort(multiply_arrays(units, units.T), axis=1)
+    return float(np.interp(np.median(cosines[:, -2] - cosines[:, -group_size - 1]), COSINE_GAP_RANGE, [0, 1]))
 
 
 def find_minorities(rows: Floats, displacement_directions: Floats, group_size: int) -> NDArray[np.bool_]:

@@ -18,7 +18,8 @@ from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterSt
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
-from pullpush.algorithm.rules.minorities import find_minorities
+from pullpush.algorithm.rules.minorities import compute_fragmentation, find_minorities
+from pullpush.algorithm.rules.new_data import relax_clip_factors
 from pullpush.algorithm.rules.opposition import filter_opposition
 from pullpush.algorithm.rules.tensor_filter import filter_tensors
 from pullpush.algorithm.shard_weights import compute_weight_cap
@@ -63,7 +64,7 @@ class SpectralRule(AggregationRule):
         filter_state = FilterState(state, inputs.worker_count, tensor_count=inputs.squared_norms.shape[1])
         byzantine_count = self.settings.get_byzantine_count(len(filter_state.worker_rows))
         minority_count = (len(inputs.workers) - 1) // 2
-        clip_factors, tensor_factors = _clip_norms(inputs.squared_norms, byzantine_count)
+        clip_factors, tensor_factors = _clip_norms(inputs, filter_state, byzantine_count)
 
         max_shard_weight = self.settings.max_shard_weight
         trust = np.ones(len(inputs.workers))
@@ -79,8 +80,8 @@ class SpectralRule(AggregationRule):
             )
             ceiling = filter_opposition(filter_state, inputs, is_minority, group_size)
             trust = np.minimum(trust, ceiling)
-            sketches = inputs.tensor_sketches * (clip_factors[:, None] * tensor_factors).astype(np.float32)[:, :, None]
-            tensor_trust = filter_tensors(filter_state, inputs.workers, sketches, coverage, trust, group_size)
+            factors = clip_factors[:, None] * tensor_factors
+            tensor_trust = filter_tensors(filter_state, inputs, factors, coverage, trust, group_size)
             update_exemptions(filter_state, inputs, trust, clip_factors)
             trust *= noise_trust * compute_exemption_factors(filter_state, inputs, max_shard_weight)
 
@@ -97,10 +98,10 @@ def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
     return np.divide(limits, norms, out=np.ones_like(norms), where=norms > limits)
 
 
-def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, Doubles]:
+def _clip_norms(inputs: RuleInputs, state: FilterState, byzantine_count: int) -> tuple[Doubles, Doubles]:
     """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
-    norms = np.sqrt(squared_norms.sum(axis=1))
-    tensor_norms = np.sqrt(squared_norms)
+    norms = np.sqrt(inputs.squared_norms.sum(axis=1))
+    tensor_norms = np.sqrt(inputs.squared_norms)
     minority_count = (len(norms) - 1) // 2
     # The index of the largest norm that some honest worker is certain to reach.
     rank = -1 - min(byzantine_count, minority_count)
@@ -110,7 +111,8 @@ def _clip_norms(squared_norms: Doubles, byzantine_count: int) -> tuple[Doubles, 
     tensor_limits = TENSOR_CLIP_FACTOR * np.sort(tensor_norms, axis=0)[rank]
     # A sketch cannot follow a factor on one tensor, so a tensor's excess beyond the slack scales the whole update.
     factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
-    factors = np.minimum(factors, _get_clip_factors(norms, limit))
+    max_factors = np.minimum(factors, _get_clip_factors(norms, NORM_CLIP_FACTOR * np.sort(norms)[rank]))
+    factors = relax_clip_factors(state, inputs, np.minimum(factors, _get_clip_factors(norms, limit)), max_factors)
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
@@ -169,17 +171,19 @@ def _compute_trust(
     # updates that the model receives at a lower weight.
     totals = np.split(rows[:, :-1], len(DEVIATION_SUM_DECAYS), axis=1)
     is_minority = find_minorities(totals[0], directions, group_size)
+    fragmentation = compute_fragmentation(totals[0], group_size)
     is_tested = is_sealed & ~is_minority
     if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
         is_tested = is_sealed
 
-    def filter_rows(values: Floats, basis: Floats, is_long_sum: bool = False) -> None:
+    def filter_rows(values: Floats, basis: Floats, fragmentation: float = 0.0, is_long_sum: bool = False) -> None:
         trust[is_tested[is_sealed]] *= filter_groups(
             values,
             multiply_arrays(values, basis.T) * projection_factors[:, None],
             is_tested,
             group_size,
             max_supported_ratio=max_supported_ratio,
+            fragmentation=fragmentation,
             is_long_sum=is_long_sum,
         )
 
@@ -187,7 +191,7 @@ def _compute_trust(
         shares = np.minimum(trust, ceiling).astype(np.float32)
         deviations -= multiply_arrays(shares, deviations) / shares.sum()
         total[is_sealed] += trust.astype(np.float32)[:, None] * deviations
-        filter_rows(total, directions, is_long_sum=total is totals[0])
+        filter_rows(total, directions, fragmentation, is_long_sum=total is totals[0])
         if total is totals[-1]:
             # The sums hardly see a bias that lasts one round or alternates. This leaves out the part that lasts.
             changes = np.zeros_like(total)

@@ -6,9 +6,10 @@ The group filter measures whole updates, so it cannot see a tensor that has a sm
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_inner_products
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 TENSOR_SUM_DECAY = 0.99
@@ -66,14 +67,15 @@ def _update_cosines(state: FilterState, workers: Indices, deviations: Floats) ->
 
 
 def filter_tensors(
-    state: FilterState, workers: Indices, sketches: Floats, coverage: Doubles, trust: Doubles, group_size: int
+    state: FilterState, inputs: RuleInputs, clip_factors: Doubles, coverage: Doubles, trust: Doubles, group_size: int
 ) -> Doubles:
     """Returns a factor on `trust` by [contribution, tensor], and adds the admitted deviations to `state`.
 
-    `sketches[contribution, tensor]` are those of the clipped updates. `coverage` is the part of the mean update that
-    each contribution is expected to contain.
+    `clip_factors` are by [contribution, tensor]. `coverage` is the part of the mean update that each contribution is
+    expected to contain.
     """
-    sums = state.tensor_sums
+    sums, workers = state.tensor_sums, inputs.workers
+    sketches = inputs.tensor_sketches * clip_factors.astype(np.float32)[:, :, None]
     deviations, scales = _compute_deviations(sketches, coverage, group_size)
     sum_indices = np.arange(len(scales)) * sums.shape[1] // len(scales)
     if sums.shape[1] < len(scales):
@@ -89,7 +91,9 @@ def filter_tensors(
     # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
     norms = _compute_norms(sums)
     norms[workers] = _compute_norms(sums[workers] + deviations)
-    squared_shares = np.bincount(sum_indices, scales**2) / multiply_arrays(scales, scales)
+    # The short sketches understate a tensor's share by chance, which would put honest workers beyond its limit.
+    exact_squares = np.sort(inputs.squared_norms * clip_factors**2, axis=0)[-group_size - 1] + 1e-100
+    squared_shares = np.maximum(*(np.bincount(sum_indices, row) / row.sum() for row in (scales**2, exact_squares)))
     limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
     is_noise = (cosines < MAX_NOISE_COSINE) & (norms[workers] < NOISE_SUM_FACTOR * limits)
     is_noise &= state.aggregate_count >= 2 * COSINE_ROUND_COUNT

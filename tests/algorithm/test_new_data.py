@@ -1,0 +1,63 @@
+"""ACCURACY-27 and 40: the clip of workers whose updates are far longer than the others' from their first round on."""
+
+import numpy as np
+import pytest
+
+from harness.sketch_fleet import Fleet
+
+
+def compute_outlier_weights(worker_count=4, holder_count=1, *, norm=40, response=1, opposition=0, first_round=0):
+    """Returns worker 0's weight fraction in each round from `first_round` on.
+
+    The holders' bias falls by `response` times the model's displacement along it. The other workers undo `opposition`
+    times that displacement.
+    """
+    fleet = Fleet(worker_count)
+    direction = fleet.draw_sketches(1)[0]
+    for _ in range(first_round):
+        fleet.compute_weights(fleet.draw_sketches())
+    displacement = 0
+    weight_fractions = []
+    for _ in range(12):
+        sketches = fleet.draw_sketches()
+        sketches[:holder_count] += (norm - response * displacement) * direction
+        sketches[holder_count:] -= opposition * displacement * direction
+        result = fleet.compute_weights(sketches)
+        displacement += result.weights[:, 0] @ sketches @ direction
+        weight_fractions.append(result.weight_fractions[0])
+    return np.array(weight_fractions)
+
+
+@pytest.mark.parametrize(("worker_count", "holder_count"), [(3, 1), (4, 1), (9, 1), (8, 2), (10, 2), (20, 3)])
+def test_new_class_of_more_than_f_workers_regains_its_weight(worker_count, holder_count):
+    assert compute_outlier_weights(worker_count, holder_count)[4:9].min() > 0.9
+
+
+def test_new_class_regains_its_weight_after_a_first_round_with_few_steps():
+    assert compute_outlier_weights(first_round=1)[4:9].min() > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-27: a far longer update stays clipped")
+def test_new_class_regains_its_weight_if_the_other_updates_are_a_thousand_times_shorter():
+    assert compute_outlier_weights(norm=1000).max() > 0.9
+
+
+def test_clip_of_f_workers_is_not_relaxed():
+    assert compute_outlier_weights(20, 2).max() < 0.04
+
+
+def test_update_that_does_not_become_shorter_gains_a_bounded_weight():
+    weights = compute_outlier_weights(response=0)
+    assert weights[5:].max() < 0.05 and (weights - weights[0]).sum() / 4 < 0.11
+
+
+def test_clip_of_an_update_that_the_others_oppose_is_not_relaxed():
+    assert compute_outlier_weights(opposition=1).max() < 0.06
+
+
+def test_clip_of_a_worker_that_breaks_later_is_not_relaxed():
+    assert compute_outlier_weights(first_round=3).max() < 0.04
+
+
+def test_clip_of_a_huge_update_is_not_relaxed():
+    assert compute_outlier_weights(norm=1e5).max() < 2e-5
