@@ -69,10 +69,7 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean, has_grad
 
 
 @pytest.mark.parametrize("first_module", [nn.Identity(), nn.EmbeddingBag(2, 2)])
-@pytest.mark.parametrize(
-    "activation",
-    [nn.ReLU(), pytest.param(nn.GELU(), marks=pytest.mark.xfail(strict=True, reason="WRONG-78: negative inputs"))],
-)
+@pytest.mark.parametrize("activation", [nn.ReLU(), nn.GELU()])
 def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_registration(first_module, activation):
     """WRONG-78"""
     layer = nn.BatchNorm1d(8)
@@ -110,5 +107,45 @@ def test_small_positive_columns_beside_a_rectified_branch_count_as_data():
     batch_norm.begin_round(1, 0.1)
     layer(torch.cat([0.5 + 0.05 * values[:, :4].detach(), values[:, 4:].relu()], dim=1))
     batch_norm.record_steps(5)
-    assert batch_norm.statistics.input_layer_count == 1
+    assert batch_norm.statistics.is_data.tolist() == [True] * 4 + [False] * 4
     batch_norm.close()
+
+
+class BranchModel(nn.Module):
+    def __init__(self, join_parts):
+        super().__init__()
+        self.norm = nn.BatchNorm1d(4)
+        self.embedding = nn.Embedding(3, 2)
+        self.linear = nn.Linear(2, 2)
+        self.join_parts = join_parts
+
+    def forward(self, counts, categories):
+        return self.norm(self.join_parts(counts, self.embedding(categories), nn.functional.gelu(self.linear(counts))))
+
+
+@pytest.mark.parametrize("backend", [None, "eager", "aot_eager"])
+@pytest.mark.parametrize(
+    ("join_parts", "expected"),
+    [
+        (lambda data, embedded, hidden: torch.cat([data, embedded], 1), [1, 1, 1, 1]),
+        (lambda data, embedded, hidden: torch.cat([data, embedded.relu()], -1), [1, 1, 0, 0]),
+        (lambda data, embedded, hidden: torch.cat([hidden, data], 1) * 2, [0, 0, 1, 1]),
+        (lambda data, embedded, hidden: torch.cat([hidden, embedded.relu()], 1), [0, 0, 0, 0]),
+        (lambda data, embedded, hidden: torch.cat([hidden, hidden]).repeat(1, 2), [0, 0, 0, 0]),
+        (lambda data, embedded, hidden: torch.stack([data, hidden, embedded, hidden], 1), [1, 0, 1, 0]),
+        (lambda data, embedded, hidden: torch.stack([data, embedded], 1).flatten(1), [1, 1, 1, 1]),
+    ],
+)
+def test_data_channels_follow_from_the_graph_and_not_from_the_values(join_parts, expected, backend, capfd):
+    """WRONG-113"""
+    torch.compiler.reset()
+    model = BranchModel(join_parts)
+    forward = torch.compile(model, backend=backend, fullgraph=True) if backend else model
+    batch_norm = FleetBatchNorm(model, 5)
+    batch_norm.begin_round(1, 0.1)
+    for step_count, batch_size in enumerate([50, 40], start=1):
+        forward(0.01 * torch.eye(batch_size, 2), torch.arange(batch_size) % 3).sum().backward()
+        batch_norm.record_steps(step_count)
+        assert batch_norm.statistics.is_data.tolist() == expected
+    batch_norm.close()
+    assert not capfd.readouterr().err

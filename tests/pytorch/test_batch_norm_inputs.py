@@ -213,10 +213,10 @@ def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(
     assert is_plain == is_negligible
 
 
-@pytest.mark.parametrize(("input_layer_count", "offset"), [(1, 3), (0, 0.5)])
-def test_restarted_worker_keeps_an_offset_that_is_small_or_of_the_data_itself(input_layer_count, offset):
+@pytest.mark.parametrize(("is_data", "offset"), [(True, 3), (False, 0.5)])
+def test_restarted_worker_keeps_an_offset_that_is_small_or_of_the_data_itself(is_data, offset):
     statistics = FleetStatistics([1], [1e-5], local_steps=1)
-    statistics.input_layer_count = input_layer_count
+    statistics.is_data[:] = is_data
     statistics.begin_round(5, np.array([[50], [1.0]]), 0.1)
     statistics.record(1, np.array([[50 + offset], [1.0]]), batch_counts=1)
     assert statistics.compute_coefficients()[2, 0] == pytest.approx(offset, rel=1e-3)

@@ -88,8 +88,8 @@ class FleetStatistics:
         """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
         self.has_adaptive_steps = False
         """Whether the optimizer normalizes its steps. The offsets, and not the curvature, then set the limit."""
-        self.input_layer_count = 0
-        """The leading layers that normalize the data itself, whose channels cannot die."""
+        self.is_data = np.zeros(sum(channel_counts), np.bool_)
+        """The channels that are features of the data itself, and so cannot die."""
         self._local_steps = local_steps
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
@@ -170,15 +170,10 @@ class FleetStatistics:
         """The number of steps' batches that the first `record` should have seen, all on the committed weights."""
 
     def _find_sparse_channels(self) -> NDArray[np.bool_]:
-        """Returns the nearly dead channels, and all channels of a rectified layer that has many of those."""
-        means, deviations = self._committed[0], np.exp(self._committed[1])
-        is_sparse: NDArray[np.bool_] = deviations < SPARSE_DEVIATION_FRACTION * self._average_by_layer(deviations)
-        is_rectified = self._average_by_layer(means) > MIN_RECTIFIED_RATIO * self._average_by_layer(np.abs(means))
-        is_rectified &= self._average_by_layer(means - MIN_RECTIFIED_MEAN * deviations) > 0
-        # One large feature can set the mean. Only a rectified layer can have a dead channel as its median.
-        is_sparse &= is_rectified | (deviations < SPARSE_DEVIATION_FRACTION * self._compute_layer_medians(deviations))
-        is_sparse |= is_rectified & (self._average_by_layer(is_sparse) > MAX_SPARSE_FRACTION)
-        is_sparse &= self._layer_indices >= self.input_layer_count
+        is_sparse = np.zeros_like(self.is_data)
+        indices = np.flatnonzero(~self.is_data)
+        for part in filter(len, np.split(indices, np.flatnonzero(np.diff(self._layer_indices[indices])) + 1)):
+            is_sparse[part] = _find_dead_channels(self._committed[0, part], np.exp(self._committed[1, part]))
         return is_sparse
 
     def set_learning_rates(self, learning_rates: ArrayLike, margin: float = RATE_FACTOR_MARGIN) -> bool:
@@ -232,7 +227,7 @@ class FleetStatistics:
         if self._round_number > 1 and self._is_calibrating.any():
             is_buffer_error = self._is_calibrating & self._get_is_off_center() & self._get_has_negligible_offsets()
             # The data's own mean does not move, and an error below one deviation is cheaper than a lost offset.
-            is_buffer_error &= (self._layer_indices >= self.input_layer_count) & (self._compute_offset_sizes() > 1)
+            is_buffer_error &= ~self.is_data & (self._compute_offset_sizes() > 1)
             self._anchors[0, is_buffer_error] = self._offsets[0, is_buffer_error] = 0
 
     def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
@@ -374,3 +369,13 @@ class FleetStatistics:
 
     def _encode(self, buffers: Doubles) -> Doubles:
         return np.stack([buffers[0], np.log(np.maximum(buffers[1], 0) + self._epsilons) / 2])
+
+
+def _find_dead_channels(means: Doubles, deviations: Doubles) -> NDArray[np.bool_]:
+    """Takes a layer's hidden channels. Returns the nearly dead ones, or all if it is rectified and has many."""
+    is_dead: NDArray[np.bool_] = deviations < SPARSE_DEVIATION_FRACTION * deviations.mean()
+    if means.mean() > max(MIN_RECTIFIED_RATIO * np.abs(means).mean(), MIN_RECTIFIED_MEAN * deviations.mean()):
+        is_dead |= is_dead.mean() > MAX_SPARSE_FRACTION
+    else:  # One large feature can set the mean. Only a rectified layer can have a dead channel as its median.
+        is_dead &= deviations < SPARSE_DEVIATION_FRACTION * np.median(deviations)
+    return is_dead

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 import torch
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 from torch import Tensor, nn
 
 from pullpush.algorithm.fleet_statistics import FleetStatistics
@@ -37,7 +37,8 @@ class FleetBatchNorm:
             if is_batch_norm(module) or dict(nn.Module.named_parameters(module, recurse=False))
         )
         modules = (module for module in modules if not isinstance(module, nn.Embedding | nn.EmbeddingBag))
-        self.statistics.input_layer_count = int(is_batch_norm(next(modules, model)))
+        self._has_input_candidate = is_batch_norm(next(modules, model))
+        self.statistics.is_data[: self._channel_counts[0]] = self._has_input_candidate
         self._normalizers: list[Normalizer] = []
         self._redirected_means: list[Tensor] = []
         self._redirection = ExitStack()
@@ -75,7 +76,7 @@ class FleetBatchNorm:
     def count_calibration_step(self) -> bool:
         """Call after a step, before `record_steps`. Returns whether to undo it instead, and measure another batch."""
         self._calibration_step_count -= 1
-        return self.is_calibrating and bool(self.list_called_layers()) and not self._is_input_layer_hidden()
+        return self.is_calibrating and bool(self.list_called_layers()) and not self._has_other_data_channels()
 
     def discard_overflowed_buffers(self) -> bool:
         """Like `record_steps`, for a batch without a step: a gradient scaler skips every step that overflows."""
@@ -99,8 +100,8 @@ class FleetBatchNorm:
         if step_count < self._next_step_count:
             return False
         has_calibrated = self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0
-        if self._is_input_layer_hidden():
-            self.statistics.input_layer_count = 0
+        if self._has_other_data_channels():
+            self.statistics.is_data = self._find_data_channels()
             if has_calibrated:
                 return True
         batch_counts = self._record(step_count)
@@ -121,10 +122,14 @@ class FleetBatchNorm:
         """Gives the layers their own behavior back."""
         self._redirection.close()
 
-    def _is_input_layer_hidden(self) -> bool:
+    def _find_data_channels(self) -> NDArray[np.bool_]:
+        is_data: NDArray[np.bool_] = _gather([[normalizer.is_hidden] for normalizer in self._normalizers])[0] == 0
+        return is_data
+
+    def _has_other_data_channels(self) -> bool:
         """Returns whether the data flow contradicts the order of registration, by which a layer normalizes the data."""
-        flag = self._normalizers[0].has_trained_inputs
-        return self.statistics.input_layer_count > 0 and flag is not None and bool(flag[0])
+        is_data = self.statistics.is_data
+        return bool(is_data.any()) and not np.array_equal(is_data, self._find_data_channels())
 
     def _compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
         """Takes the module before a layer, if its outputs are the layer's channels, to produce the layer's input."""
@@ -156,7 +161,7 @@ class FleetBatchNorm:
         self._normalizers = []
         handlers = {}
         for layer, mean in zip(self._layers, means, strict=True):
-            is_input_candidate = len(self._normalizers) < self.statistics.input_layer_count
+            is_input_candidate = self._has_input_candidate and not self._normalizers
             normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate, is_input_candidate)
             self._normalizers.append(normalizer)
             handlers[layer] = normalizer.normalize

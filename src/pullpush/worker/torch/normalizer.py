@@ -6,9 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from pullpush.algorithm.fleet_statistics import SPARSE_DEVIATION_FRACTION
-
-_MAX_DENSE_ZERO_FRACTION = 0.1
+from pullpush.worker.torch.hidden_channels import find_hidden_channels
 
 
 class Normalizer:
@@ -28,23 +26,31 @@ class Normalizer:
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
-        self.has_trained_inputs = self._zeros.clone() if is_input_candidate else None
-        """1 if the last input came from trained weights and a ReLU, so that the layer does not normalize the data."""
+        self.is_hidden = self._zeros + (not is_input_candidate)
+        """1 for a channel that an earlier layer has computed, and 0 for one of the data."""
+        self._is_input_candidate = is_input_candidate
+        self._has_read_graph = False
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
-        is_trained = inputs.requires_grad and (torch.compiler.is_compiling() or not inputs.is_leaf)
-        if self.has_trained_inputs is not None and is_trained and inputs.numel() > 0:
-            self.has_trained_inputs.copy_(_is_rectified_output(inputs.detach()))
+        if self._is_input_candidate and inputs.requires_grad:
+            self._record_hidden_channels(inputs)
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
         is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
         if is_plain or inputs.device != self.mean.device:
             return self._normalize_plainly(inputs, gain, bias)
         apply: Callable[..., Tensor] = _Normalization.apply
         return apply(inputs, gain, bias, self)
+
+    def _record_hidden_channels(self, inputs: Tensor) -> None:
+        if not torch.compiler.is_compiling():  # A changed attribute would cause a second compilation.
+            if self._has_read_graph:
+                return
+            self._has_read_graph = True
+        self.is_hidden.copy_(find_hidden_channels(inputs))
 
     def _normalize_plainly(self, inputs: Tensor, gain: Tensor, bias: Tensor) -> Tensor:
         # A replica of `nn.DataParallel` on another device gets copies, so only the first device's statistics count.
@@ -57,14 +63,6 @@ class Normalizer:
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )
         return outputs + inputs * _align_channels(gain * input_scale, inputs)
-
-
-def _is_rectified_output(inputs: Tensor) -> Tensor:
-    """Returns false if a channel can only be raw data: it has negative values, or is small and rarely zero."""
-    channels = inputs.transpose(0, 1).flatten(1).float()
-    deviations = channels.std(1, correction=0)
-    is_dense = (channels == 0).float().mean(1) < _MAX_DENSE_ZERO_FRACTION
-    return (channels >= 0).all() & ~(is_dense & (deviations < SPARSE_DEVIATION_FRACTION * deviations.mean())).any()
 
 
 class _Normalization(torch.autograd.Function):
