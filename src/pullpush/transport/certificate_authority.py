@@ -1,7 +1,6 @@
 """Issues a run's certificates. Servers and workers never import this module, which loads `cryptography`."""
 
 import ipaddress
-import secrets
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -12,7 +11,15 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from pullpush.config import Config
 from pullpush.files import create_directory, write_durably
-from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
+from pullpush.transport.credentials import (
+    AUTHORITY,
+    ETCD_AUTHORITY,
+    ETCD_CLIENT,
+    OPERATOR,
+    SKETCH_SEED_FILE,
+    Identity,
+    generate_sketch_seed,
+)
 
 VALIDITY_DAYS = 365
 
@@ -32,7 +39,7 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
             write_secret(f"{authority}.key", key)
             write_secret(f"{authority}.pem", certificate)
     if not (directory / SKETCH_SEED_FILE).exists():
-        write_secret(SKETCH_SEED_FILE, str(secrets.randbits(128) if sketch_seed is None else sketch_seed).encode())
+        write_secret(SKETCH_SEED_FILE, str(generate_sketch_seed() if sketch_seed is None else sketch_seed).encode())
     hosts = {Identity(server.role, server.name): server.host for server in config.servers.values()}
     indices = [index for index in range(config.worker_count) if index not in config.revoked_workers]
     workers = [Identity("worker", str(index)) for index in indices]

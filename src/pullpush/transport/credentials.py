@@ -3,6 +3,7 @@
 etcd has a certificate authority of its own, so no worker's certificate is valid there.
 """
 
+import secrets
 import ssl
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -15,6 +16,8 @@ from pullpush.files import write_durably
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 SKETCH_SEED_FILE = "sketch.seed"
+_SEED_MODULUS = 2**61 - 1  # A prime. A generated seed has the remainder 1, so a changed digit shows.
+_MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with any remainder.
 
 
 @dataclass(frozen=True)
@@ -65,9 +68,24 @@ def create_tls_context(config: Config, identity: Identity, *, is_server: bool = 
     return context
 
 
+def generate_sketch_seed() -> int:
+    """Returns a random seed that contains its own checksum."""
+    return (_MIN_CHECKED_SEED + secrets.randbits(128)) * _SEED_MODULUS + 1
+
+
 def read_sketch_seed(config: Config) -> int:
-    """Returns the secret that only aggregators have."""
-    return int(get_credentials_path(config, SKETCH_SEED_FILE).read_text())
+    """Returns the secret that only aggregators have. Raises ConfigError if its file is damaged.
+
+    An aggregator with another seed would make its site's updates look unrelated to all others.
+    """
+    path = get_credentials_path(config, SKETCH_SEED_FILE)
+    digits = path.read_bytes().strip()
+    if not digits.isdigit() or (int(digits) >= _MIN_CHECKED_SEED and int(digits) % _SEED_MODULUS != 1):
+        raise ConfigError(
+            f"{path} is damaged; copy it from another aggregator's host or from the directory of `pullpush init`. "
+            "If no copy is intact, write the same secret number of 30 digits to that file on every aggregator's host"
+        )
+    return int(digits)
 
 
 def record_revocations(config: Config, worker_indices: Iterable[int]) -> None:
