@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from harness.sketch_fleet import Fleet
+from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.dominant_shards import compute_exemption_factors, update_exemptions
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
+from pullpush.algorithm.settings import AlgorithmSettings
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -83,6 +85,19 @@ def compute_weight_fractions(round_count, edit_sketches):
         aggregate = result.weights[:, 0] @ sketches
         weight_fractions.append(result.weight_fractions[0])
     return weight_fractions
+
+
+@pytest.mark.parametrize(
+    ("shard_weight", "max_shard_weight", "is_kept"), [(1, 1.25, True), (1, 4, True), (3, 4, False)]
+)
+def test_noise_is_filtered_only_above_the_default_cap(shard_weight, max_shard_weight, is_kept):
+    """ACCURACY-1 and 42"""
+    fleet = Fleet(20)
+    fleet.rule = create_rule(AlgorithmSettings(max_shard_weight=max_shard_weight))
+    sketches = fleet.draw_sketches()
+    sketches[0] *= 3
+    result = fleet.compute_weights(sketches, shard_weights=np.r_[shard_weight, np.ones(19)])
+    assert result.weight_fractions[0] > 0.2 if is_kept else result.weight_fractions[0] == 0
 
 
 def test_long_update_of_noise_gets_no_weight():

@@ -39,6 +39,8 @@ NOISE_COSINE_RANGE = (0.1, 0.25)
 """The absolute cosines with its sender's recent deviations at which an update counts as noise, and as a signal."""
 NOISE_WEIGHT_RATIO = 1.1
 """A weight counts as above the cap from this multiple of it, since absent workers shift the cap slightly."""
+MAX_UNTESTED_SHARD_WEIGHT = 1.25
+"""The default `max_shard_weight`. A higher setting gives noise more weight, and must not exempt it from the test."""
 TRUST_RECOVERY = 0.02
 """Per round. With instant recovery, a worker could cancel its deviation sums in rounds in which it has no weight."""
 TRUST_SLACK = 1.2
@@ -124,7 +126,8 @@ def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_s
     """
     norms = np.sqrt(inputs.squared_norms.sum(axis=1))
     losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
-    losses *= inputs.shard_weights > NOISE_WEIGHT_RATIO * compute_weight_cap(inputs.shard_weights, max_shard_weight)
+    cap = compute_weight_cap(inputs.shard_weights, min(max_shard_weight, MAX_UNTESTED_SHARD_WEIGHT))
+    losses *= inputs.shard_weights > NOISE_WEIGHT_RATIO * cap
     short_sums = state.worker_rows[inputs.workers, -SKETCH_SIZE - 1 : -1]
     cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches)).sum(axis=1)
     factors: Doubles = 1 - losses * np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
