@@ -10,7 +10,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
