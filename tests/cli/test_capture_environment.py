@@ -66,6 +66,18 @@ def test_default_python_path_of_a_wrapper_shadows_an_installed_module_in_round_z
     assert (tmp_path / "run" / "initial.trace.json").exists()
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_changed_unseeded_buffer_that_training_keeps_is_refused(tmp_path, is_edited):
+    """WRONG-118"""
+    buffer = 'model.register_buffer("frequencies", float(os.environ["SCALE"]) * torch.randn(8, 64))'
+    script = DRY_RUN_SCRIPT.replace("model(batch)", buffer)
+    (tmp_path / "train.py").write_text(script)
+    assert is_run_accepted(tmp_path, JOB_ID="1", SCALE="1")
+    (tmp_path / "train.py").write_text(script + "# edited" * is_edited)
+    assert not is_run_accepted(tmp_path, JOB_ID="1", SCALE="10")
+    assert is_run_accepted(tmp_path, JOB_ID="2", SCALE="1")
+
+
 def test_unseeded_model_resumes_after_a_dry_run_on_another_batch(tmp_path):
     (tmp_path / "train.py").write_text(DRY_RUN_SCRIPT)
     assert is_run_accepted(tmp_path, JOB_ID="1")

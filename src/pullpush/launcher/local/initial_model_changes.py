@@ -21,6 +21,7 @@ from pullpush.launcher.local.model_similarity import (
     Tensors,
     are_values_equal,
     could_be_sample,
+    find_unchanged_tensors,
     is_checkpoint_of_run,
     is_resampled,
 )
@@ -120,6 +121,10 @@ class InitialModelCheck:
             first = self._capture_model(self._settings)
             if not first.differences:
                 return first
+            buffers = {name: self._initial[name] for name in self._buffer_names & first.differences.keys()}
+            if buffers and self._has_same_random_state(first):
+                # A buffer that training does not change is no statistic of a dry run, so it counts as a parameter.
+                self._buffer_names -= find_unchanged_tensors(self._config, buffers)
             # With round 0's random state, every difference that repeats is a change, in an unseeded tensor too.
             # An edit may only have reordered the draws, so it is judged by the distributions if they can be compared.
             is_edited = self._is_edited or self._has_edited_source(first)

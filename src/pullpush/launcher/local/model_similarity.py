@@ -52,9 +52,31 @@ def is_checkpoint_of_run(config: Config, tensors: Tensors, initial: Tensors, *, 
     Any replica's copy of a round counts, since the servers may have yet to repair the others.
     With `allow_rising_rate`, the open round may have moved further than the committed ones.
     """
+    return asyncio.run(_search_rounds(*_open_stopped_run(config), tensors, initial, allow_rising_rate))
+
+
+def find_unchanged_tensors(config: Config, initial: Tensors) -> set[str]:
+    """Returns the names of `initial` that have the same values in the stopped run's last round, if that is intact."""
+    source, last_round = _open_stopped_run(config)
+
+    async def read_last_model() -> Tensors:
+        manifest = (await source.read_record(0)).manifest
+        assert manifest is not None
+        state = ModelState(Slicing(manifest))
+        async for _ in _replay_rounds(source, state, last_round, last_round):
+            pass
+        return {remove_compile_prefixes(name): array for name, array in state.get_tensors().items()}
+
+    with contextlib.suppress(IntegrityError):
+        model = asyncio.run(read_last_model()) if last_round > 0 else initial
+        return {name for name in initial.keys() & model.keys() if are_values_equal(model[name], initial[name])}
+    return set()
+
+
+def _open_stopped_run(config: Config) -> tuple[DirectorySource, int]:
+    """Returns the replicas' directories, and the last round that any of them has."""
     stores = sorted(list_replica_stores(config), key=lambda store: -store.find_last_round())
-    last_round = stores[0].find_last_round()
-    return asyncio.run(_search_rounds(DirectorySource(stores), last_round, tensors, initial, allow_rising_rate))
+    return DirectorySource(stores), stores[0].find_last_round()
 
 
 async def _search_rounds(
