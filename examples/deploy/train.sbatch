@@ -34,8 +34,18 @@ mkdir -p "$directory/data"
 install -d -m 700 "$key_directory" "$key_directory/credentials" "$key_directory/bundles"
 ln -sfn -t "$directory" "$key_directory/credentials" "$key_directory/bundles"
 
-pullpush init "$directory/cluster.toml" --rounds 600 --finish-by 7h45m \
-    --servers "main=${servers[*]}" --workers "main=${workers[*]}" -- "$@"
+if [[ -e $directory/cluster.toml ]]; then
+    hosts=$(sed -En "s/^ *host *= *[\"']([^\"']*).*/\1/p" "$directory/cluster.toml" | sort -u | paste -sd ,)
+    if [[ $hosts != "$(printf '%s\n' "${nodes[@]}" | sort -u | paste -sd ,)" ]]; then
+        echo "$directory/cluster.toml has other hosts than this job; submit it with --nodelist=$hosts" >&2
+        exit 2
+    fi
+    echo "Resuming with the settings in $directory/cluster.toml, not those in this script" >&2
+    pullpush init "$directory/cluster.toml" -- "$@"
+else
+    pullpush init "$directory/cluster.toml" --rounds 600 --finish-by 7h45m \
+        --servers "main=${servers[*]}" --workers "main=${workers[*]}" -- "$@"
+fi
 
 # Sends the node its bundle through standard input, and runs a pullpush command on it.
 run_on_node() {

@@ -27,7 +27,7 @@ STAND_INS = {
 
 
 def run_script(directory, script, *arguments, expected_code=0):
-    (directory / "bin").mkdir()
+    (directory / "bin").mkdir(exist_ok=True)
     for name, body in STAND_INS.items():
         (directory / "bin" / name).write_text(f"#!/bin/bash\n{body}\n")
         (directory / "bin" / name).chmod(0o755)
@@ -85,6 +85,19 @@ def test_slurm_example_gives_up_its_nodes_if_every_worker_keeps_failing(tmp_path
     script = (ROOT / "examples/deploy/train.sbatch").read_text()
     run_script(tmp_path, script, "run", *SCRIPT, "--fault", "crash", expected_code=143)
     assert "the data set is missing" in (tmp_path / "script.log").read_text()
+
+
+def test_batch_script_resumes_with_an_edited_cluster_file_but_not_on_other_nodes(tmp_path):
+    """HANG-135. The script runs up to the start of its servers."""
+    script = (ROOT / "examples/deploy/train.sbatch").read_text().partition("run_on_node()")[0]
+    run_script(tmp_path, script, "night", "python")
+    path = tmp_path / "night" / "cluster.toml"
+    path.write_text(path.read_text().replace("[run]", "[run]\nquorum = 1"))
+    run_script(tmp_path, script, "night", "python")
+    assert Config.load(tmp_path / "night" / "bundles" / "gpu-1" / "cluster.toml").quorum == 1
+    path.write_text(path.read_text().replace("gpu-2", "gpu-3"))
+    run_script(tmp_path, script, "night", "python", expected_code=2)
+    assert "--nodelist" in (tmp_path / "script.log").read_text()
 
 
 @pytest.mark.parametrize("name", ["server", "workers"])

@@ -2,6 +2,7 @@
 
 import itertools
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -87,6 +88,20 @@ def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
     statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(free_bytes))}
     (finding,) = check_disks(create_config(tmp_path), layout, statuses)
     assert finding.level == expected_level
+
+
+@pytest.mark.parametrize(("local_free_bytes", "expected_levels"), [(60e9, ["error"]), (500e9, ["ok"] * 3)])
+def test_replicas_on_one_file_system_share_its_free_space(tmp_path, monkeypatch, local_free_bytes, expected_levels):
+    """WRONG-117. With other free space, the local directories are only copies."""
+    config = create_config(tmp_path)
+    layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
+    status = ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(60e9))
+    statuses = {replica.name: status for replica in config.get_servers("replica")}
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=local_free_bytes))
+    assert [finding.level for finding in check_disks(config, layout, statuses)] == ["ok"] * 3
+    for name in statuses:
+        config.get_data_directory(name).mkdir(parents=True)
+    assert [finding.level for finding in check_disks(config, layout, statuses)] == expected_levels
 
 
 def test_disk_estimate_bounds_what_a_replica_stores(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import shutil
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
@@ -188,8 +189,9 @@ def check_disks(
     """Compares each replica host's free space with what its replicas will store."""
     required_bytes: Counter[str] = Counter()
     free_bytes = {}
+    disk_hosts = _group_hosts_by_disk(config, statuses)
     for name, status in statuses.items():
-        host = config.servers[name].host
+        host = disk_hosts[name]
         first_round = status.head.commit.schedule_round + 1 if status.head else 0
         required_bytes[host] += estimate_replica_bytes(config, layout, first_round, manifest)
         free_bytes[host] = status.free_bytes
@@ -205,6 +207,22 @@ def check_disks(
             yield Finding("warning", "disk", message)
         else:
             yield Finding("ok", "disk", message)
+
+
+def _group_hosts_by_disk(config: Config, statuses: Mapping[str, ReplicaStatus]) -> dict[str, str]:
+    """Returns each replica's host, or one label for the hosts whose directories share a file system of this machine."""
+    labels = {name: config.servers[name].host for name in statuses}
+    device_hosts = defaultdict(set)
+    for name, status in statuses.items():
+        directory = config.get_data_directory(name)
+        with contextlib.suppress(OSError):
+            if math.isclose(shutil.disk_usage(directory).free, status.free_bytes, rel_tol=0.05):  # Else it is a copy.
+                device_hosts[directory.stat().st_dev].add(labels[name])
+    for hosts in device_hosts.values():
+        if len(hosts) > 1:
+            label = f"the file system of {', '.join(sorted(hosts))}"
+            labels |= {name: label for name, host in labels.items() if host in hosts}
+    return labels
 
 
 def _check_hosts(config: Config, health: ServerHealth) -> Iterator[Finding]:
