@@ -149,7 +149,10 @@ def test_scripted_model_trains_like_the_original(train_round, form):
     torch.testing.assert_close(train_round(model, calls.get(form)), train_round(create_network()))
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, True])
+OLDER_TORCH = pytest.mark.xfail(torch.__version__ < "2.9", reason="HANG-140: a compiled checkpoint gives other buffers")
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, pytest.param(True, marks=OLDER_TORCH)])
 def test_model_that_was_compiled_before_the_round_trains_like_the_original(train_round, has_checkpoint):
     def create_call(model):
         return (lambda batch: checkpoint(model, batch, use_reentrant=False)) if has_checkpoint else model

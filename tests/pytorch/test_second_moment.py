@@ -73,3 +73,17 @@ def test_step_of_an_embedding_row_is_bounded(optimizer_class, period):
         optimizer.step()
         average_second_moments(optimizer, {embedding.weight}, step_index)
     assert (embedding.weight - previous).abs().max() < 3.2
+
+
+def test_normalized_first_moment_of_adopt_does_not_raise_its_second_moment():
+    """ACCURACY-31"""
+
+    class Adopt(torch.optim.Optimizer):
+        pass
+
+    parameter = nn.Parameter(torch.zeros(2))
+    optimizer = Adopt([parameter], {"betas": (0.9, 0.9999)})
+    second_moment = torch.tensor([1e-6, 3e-6])
+    optimizer.state[parameter] = {"step": 10_000, "exp_avg": torch.full((2,), 0.5), "exp_avg_sq": second_moment}
+    average_second_moments(optimizer, {parameter}, 0)
+    assert second_moment.tolist() == pytest.approx([2e-6, 2e-6])

@@ -25,6 +25,7 @@ _FUNCTION_ARGUMENTS = "input", "running_mean", "running_var", "weight", "bias", 
 # Positions among the arguments of aten::batch_norm
 _MEAN_ARGUMENT = 3
 _MODE_ARGUMENT = 5
+_EXPORTED_OPERATORS = torch.ops.aten.batch_norm.default, torch.ops.aten._native_batch_norm_legit_functional.default
 _CALL_PATTERN = "graph({1}):\n  %output = {0}::batch_norm({1})\n  return (%output)"
 _CALL_ARGUMENTS = "%input, %weight, %bias, %mean, %variance, %training, %momentum, %eps, %cudnn"
 
@@ -38,7 +39,7 @@ def check_redirectable(model: nn.Module) -> None:
     for name, module in model.named_modules():
         modes = _list_scripted_modes(module)
         if isinstance(module, torch.fx.GraphModule):
-            calls = [node.args for node in module.graph.nodes if node.target is torch.ops.aten.batch_norm.default]
+            calls = [node.args for node in module.graph.nodes if node.target in _EXPORTED_OPERATORS]
             modes = [call[_MODE_ARGUMENT] is True for call in calls if call[_MEAN_ARGUMENT] is not None]
             modes += [_is_training_call(node) for node in module.graph.nodes if node.target is nn.functional.batch_norm]
         if any(modes):
@@ -63,7 +64,7 @@ def is_batch_norm(module: nn.Module) -> bool:
 
 def has_own_statistics(module: nn.Module) -> bool:
     """Returns whether a redirected subclass has computed with its running mean itself, as masked BatchNorm does."""
-    alias = vars(module).get(_ALIAS_ATTRIBUTE)
+    alias = getattr(module, _ALIAS_ATTRIBUTE, None)  # Older releases of torch cannot compile `vars`.
     return alias is not None and alias.has_other_use and type(module).forward is not _BatchNorm.forward
 
 
@@ -110,7 +111,8 @@ class _RunningMean(Tensor):
     def __torch_function__(cls, function: Any, types: Any, arguments: Any = (), keywords: Any = None) -> Any:
         keywords = keywords or {}
         if function is nn.functional.batch_norm:
-            call = dict(zip(_FUNCTION_ARGUMENTS, arguments, strict=False)) | keywords
+            call = dict(zip(_FUNCTION_ARGUMENTS, arguments))  # noqa: B905 (older releases compile any `strict` as True)
+            call.update(keywords)
             if call.get("training"):
                 return call["running_mean"].handler(call["input"], call.get("weight"), call.get("bias"))
         elif not torch.compiler.is_compiling() and function not in (Tensor.__getitem__, Tensor.narrow):

@@ -58,22 +58,29 @@ def average_second_moments(
 
     A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step.
     """
+    # ADOPT clips its own steps, and its first moment is not in units of the gradient.
+    is_adopt = any(base.__name__.lower() == "adopt" for base in type(optimizer).__mro__)
     for group in optimizer.param_groups:
         if "betas" not in group or step_index % get_averaging_interval(float(group["betas"][1])) != 0:
             continue
         for parameter in parameters.intersection(group["params"]):
-            is_linear = parameter is linear_weight
-            _average_state(optimizer.state.get(parameter, {}), is_linear, *map(float, group["betas"][:2]))
+            state = optimizer.state.get(parameter, {})
+            if (second_moment := state.get("exp_avg_sq")) is not None:
+                _average_moment(second_moment, parameter is linear_weight)
+                if not is_adopt:
+                    _bound_step(state, *map(float, group["betas"][:2]))
 
 
-def _average_state(state: dict[str, Any], is_linear: bool, first_decay: float, second_decay: float) -> None:
-    if (second_moment := state.get("exp_avg_sq")) is None:
-        return
+def _average_moment(second_moment: torch.Tensor, is_linear: bool) -> None:
     mean = second_moment.mean()
     if is_linear:
         feature_means = second_moment.mean(0)
         mean = torch.where(feature_means < _RARE_FEATURE_RATIO * mean, feature_means, mean)
     second_moment.copy_(mean)
+
+
+def _bound_step(state: dict[str, Any], first_decay: float, second_decay: float) -> None:
+    second_moment = state["exp_avg_sq"]
     if (first_moment := state.get("exp_avg")) is not None and first_moment.shape == second_moment.shape:
         step_count = torch.as_tensor(state.get("step", math.inf), dtype=torch.float32).clamp(min=1)
         floor = first_moment / (MAX_STEP_SIZE * (1 - first_decay**step_count))
