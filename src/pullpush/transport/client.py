@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from typing import Any
 
 import aiohttp
@@ -12,8 +12,9 @@ from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, UnavailableError
 from pullpush.protocol.messages import PROTOCOL_VERSION
+from pullpush.protocol.records import Manifest
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.transport.config_reload import watch_cluster_file
 from pullpush.transport.credentials import Identity, create_tls_context
@@ -76,12 +77,24 @@ class Transport:
         """Closes all connections."""
         await self._session.close()
 
-    async def follow_config(self, *, is_reader: bool = False) -> None:
+    async def follow_config(
+        self, get_manifest: Callable[[], Manifest | None] = lambda: None, *, is_reader: bool = False
+    ) -> None:
         """Reloads the cluster file when it changes, so that workers can be added and servers replaced.
 
-        A reader may predate the run, so it adopts any valid edit until a server has answered it.
+        A reader may predate the run, so it adopts any valid edit until a server has answered it. So does a server
+        that started with fixed settings that contradict `get_manifest()`, which therefore adopts the corrected file.
         """
-        async for config in watch_cluster_file(self.config, lambda: self._has_response or not is_reader):
+
+        def are_settings_fixed() -> bool:
+            try:
+                if manifest := get_manifest():
+                    manifest.check_config(self.config)
+            except ConfigError:
+                return False
+            return self._has_response or not is_reader
+
+        async for config in watch_cluster_file(self.config, are_settings_fixed):
             self.config = config
 
     def get_replicas(self) -> dict[str, ServerSpec]:

@@ -21,6 +21,7 @@ from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import MembershipConfig
 from pullpush.protocol.messages import PROTOCOL_VERSION
+from pullpush.protocol.records import Manifest
 from pullpush.protocol.routes import MessageRoute, Reply, Request, Route
 from pullpush.transport.budget import Budget
 from pullpush.transport.client import MAX_MESSAGE_BYTES, VERSION_HEADER, WEBSOCKET_PING_SECONDS, Transport
@@ -125,6 +126,10 @@ class Service(ABC):
     async def run(self) -> None:
         """Does the role's background work. Never returns."""
 
+    def get_manifest(self) -> Manifest | None:
+        """Returns the run's manifest, if this server knows it."""
+        return None
+
     def add_route(self, route: Route, handler: Handler) -> None:
         """Serves a route whose handler reads the body itself."""
         self._routes[route.name] = handler, route.roles
@@ -171,7 +176,7 @@ class Service(ABC):
         loop = asyncio.get_running_loop()
         await loop.create_server(lambda: PeerConnection(context, handler, self._accounts), sock=listener, backlog=8192)
         _logger.info("listening on %s:%d", *address)
-        await race(self.run(), self.transport.follow_config())
+        await race(self.run(), self.transport.follow_config(self.get_manifest))
 
     @contextlib.asynccontextmanager
     async def _admit_request(self, budget: Budget | None) -> AsyncIterator[None]:

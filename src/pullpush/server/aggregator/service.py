@@ -16,6 +16,7 @@ from pullpush.protocol.messages import (
     Announcement,
     ReducePlan,
 )
+from pullpush.protocol.records import Manifest
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.leader_link import LeaderLink
 from pullpush.server.aggregator.reads import AggregatorReads
@@ -30,6 +31,8 @@ from pullpush.transport.credentials import read_sketch_seed
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import read_pieces
 
+_REJECTION_DELAY_SECONDS = 1.0
+
 _logger = logging.getLogger(__name__)
 
 
@@ -41,12 +44,16 @@ class Aggregator(Service):
         self._sketch_seed = read_sketch_seed(config)
         self._incarnation = secrets.token_hex(4)
         self._state = AggregatorState(name)
+        self._offered_manifest: Manifest | None = None
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
         serve_stored_replicas(self)
+
+    def get_manifest(self) -> Manifest | None:
+        return self._state.uploads.slicing.manifest if self._state.uploads else self._offered_manifest
 
     async def run(self) -> None:
         while True:
@@ -66,16 +73,22 @@ class Aggregator(Service):
                 generations = [other.announcement.generation for other in self._state.links if other.announcement]
                 if order.announcement.generation < max(generations, default=0):
                     return
-                link.manifest = order.manifest or link.manifest
+                link.manifest = self._offered_manifest = order.manifest or link.manifest
                 if self._must_yield_to_other_run(link, order.announcement):
                     return
                 self._apply_order(link, order)
 
+        async def send_reports() -> None:
+            # The first report makes the leader place slices here, so it must follow an accepted order.
+            await self._state.changed.wait_until(lambda: link.announcement)
+            await link.send_reports(websocket)
+
         self._state.links.add(link)
         try:
-            await race(receive_orders(), link.send_reports(websocket))
+            await race(receive_orders(), send_reports())
         except ConfigError as error:
             _logger.error("%s", error)
+            await asyncio.sleep(_REJECTION_DELAY_SECONDS)  # The leader reconnects as soon as the link closes.
         finally:
             self._state.links.discard(link)
         return websocket

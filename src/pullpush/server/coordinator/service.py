@@ -1,18 +1,19 @@
 """The coordinator: campaigns for leadership, and answers workers and the operator while it leads."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
 
 from aiohttp import web
 
-from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_task
 from pullpush.config import ClusterFile, Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Announcement, JoinReply, LeaveReply, RunStateName, RunStatus
-from pullpush.protocol.records import AttemptId
+from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
@@ -48,6 +49,7 @@ class Coordinator(Service):
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
         self._leader: Leader | None = None
+        self._manifest: Manifest | None = None
         self._log = open_commit_log(self)
         self._source = ReplicaSource(self.transport, self.spec.site)
         self._replicas = ReplicaGroup(self.transport)
@@ -77,7 +79,11 @@ class Coordinator(Service):
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
         serve_stored_replicas(self)
 
+    def get_manifest(self) -> Manifest | None:
+        return self._leader.term.run.slicing.manifest if self._leader else self._manifest
+
     async def run(self) -> None:
+        start_task(self._read_manifest())
         await race(
             self._watch.run(),
             self._instance_check.run(),
@@ -85,6 +91,15 @@ class Coordinator(Service):
             self._run_campaigns(),
             watch_log_kind(self, self._log),
         )
+
+    async def _read_manifest(self) -> None:
+        """Lets a standby that started with wrong fixed settings adopt the corrected cluster file."""
+        source = ReplicaSource(self.transport, self.spec.site)
+        while self._manifest is None:
+            await asyncio.sleep(POLL_SECONDS)
+            if self._replica_view.newest_head:
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    self._manifest = (await source.read_record(0)).manifest
 
     async def _poll_replicas(self) -> None:
         """Lets a coordinator find out that its host was replaced, or that its cluster file is outdated."""

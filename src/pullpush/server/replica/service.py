@@ -22,7 +22,7 @@ from pullpush.protocol.messages import (
     ReplicaStatus,
     RunFailure,
 )
-from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption, RoundTimings
+from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumption, RoundTimings
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.follower import SYNC_SECONDS, Follower
@@ -70,6 +70,9 @@ class Replica(Service):
         self.add_message_route(routes.RELEASE_HEAD, self._handle_release_head)
         self.add_message_route(routes.RESUME, self._handle_resume)
         serve_stored_replicas(self)
+
+    def get_manifest(self) -> Manifest | None:
+        return self._chain.slicing.manifest if self._chain.head else None
 
     async def run(self) -> None:
         while not self._store.rounds_directory.is_dir():
