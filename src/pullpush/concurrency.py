@@ -9,7 +9,9 @@ import atexit
 import concurrent.futures
 import contextlib
 import logging
+import os
 import random
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
@@ -145,6 +147,11 @@ async def maintain_tasks(
     finally:
         for task in tasks.values():
             task.cancel()
+
+
+def get_core_count() -> int:
+    """Returns the number of cores that this process may use."""
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def create_event_loop() -> asyncio.AbstractEventLoop:

@@ -32,6 +32,7 @@ NAMES = ("first", "second", "third")
 @pytest.fixture
 def etcd_cluster(tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_log, "LEASE_SECONDS", 1000)
+    monkeypatch.setattr(etcd_log, "compute_lease_seconds", lambda config, name: 1000)
     monkeypatch.setattr(etcd_log, "_HEDGE_SECONDS", 1000)  # A repeated campaign may report a win as a loss.
     with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=1, use_etcd=True) as cluster:
         for server in (*cluster.config.get_servers("etcd"), *cluster.config.get_servers("replica")):

@@ -28,6 +28,7 @@ def test_coordinator_is_lost_only_if_a_majority_suspects_it(replies, expected):
 
     async def watch_peers():
         config = SimpleNamespace(get_servers=lambda role: [SimpleNamespace(name=name) for name in ("own", *replies)])
+        config.servers, config.document = {}, SimpleNamespace(workers=())
         watch = PeerWatch(SimpleNamespace(config=config, call=call), "own")
         task = asyncio.create_task(watch.run())
         while probed != replies.keys():

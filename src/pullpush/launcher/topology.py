@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+from pullpush.concurrency import get_core_count
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.launcher.processes import ManagedProcess
@@ -109,7 +110,7 @@ def get_worker_environment(config: Config, index: int, local_indices: Sequence[i
         "WORLD_SIZE": config.worker_count,
         "LOCAL_RANK": local_indices.index(index),
         "LOCAL_WORLD_SIZE": len(local_indices),
-        "OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", max(1, _get_core_count() // len(local_indices))),
+        "OMP_NUM_THREADS": os.environ.get("OMP_NUM_THREADS", max(1, get_core_count() // len(local_indices))),
         "PYTHONUNBUFFERED": 1,
     }
     return {name: str(value) for name, value in values.items()}
@@ -133,9 +134,5 @@ def create_worker_processes(
 
 def get_worker_niceness(worker_count: int) -> int:
     """Returns a niceness at which all workers of a core together get no more CPU time than one server."""
-    niceness = math.ceil(math.log(worker_count / _get_core_count(), _CPU_SHARE_RATIO_PER_NICENESS))
+    niceness = math.ceil(math.log(worker_count / get_core_count(), _CPU_SHARE_RATIO_PER_NICENESS))
     return min(max(niceness, MIN_WORKER_NICENESS), _MAX_NICENESS)
-
-
-def _get_core_count() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1

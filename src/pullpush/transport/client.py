@@ -26,6 +26,7 @@ VERSION_HEADER = "Pullpush-Version"
 CONTRIBUTION_HEADER = "Pullpush-Contribution"
 MAX_MESSAGE_BYTES = 256 * 2**20
 CONNECT_TIMEOUT_SECONDS = 5.0
+MAX_WORKER_CONNECT_TIMEOUT_SECONDS = 40.0
 WEBSOCKET_PING_SECONDS = 10.0
 
 
@@ -57,6 +58,8 @@ class Transport:
         self.reported_replicas: dict[str, tuple[ServerSpec, ...]] = {}
         """The `unlisted_replicas` of each replica's newest status."""
         self._has_response = False
+        self._is_worker = identity.role == "worker"
+        self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity),
             limit=0,
@@ -64,13 +67,15 @@ class Transport:
             keepalive_timeout=300,
             socket_factory=create_client_socket,
         )
+        # A worker subscribes to every coordinator at once, so an early retry would only add handshakes.
+        subscribe_seconds = MAX_WORKER_CONNECT_TIMEOUT_SECONDS if self._is_worker else CONNECT_TIMEOUT_SECONDS
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=CHUNK_SIZE,
-            timeout=aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(total=None, connect=subscribe_seconds),
         )
 
     async def close(self) -> None:
@@ -108,6 +113,17 @@ class Transport:
         url = URL.build(scheme="https", host=spec.host, port=spec.port, path=path)
         return {"url": url, "server_hostname": Identity(spec.role, spec.name).dns_name}
 
+    @contextlib.contextmanager
+    def _adapt_connect_timeout(self, server: str) -> Iterator[float]:
+        """Yields the timeout. A worker doubles it at each expiry, or a fleet's retries could starve every handshake."""
+        connect_seconds = self._connect_timeouts.get(server, CONNECT_TIMEOUT_SECONDS)
+        try:
+            yield connect_seconds
+        except TimeoutError:
+            if self._is_worker:
+                self._connect_timeouts[server] = min(2 * connect_seconds, MAX_WORKER_CONNECT_TIMEOUT_SECONDS)
+            raise
+
     @contextlib.asynccontextmanager
     async def request(
         self,
@@ -124,12 +140,13 @@ class Transport:
             data = body if isinstance(body, bytes) else body.data
         else:
             data = iterate_chunks(np.frombuffer(body, np.uint8) if isinstance(body, bytes) else body)
-        timeout = aiohttp.ClientTimeout(total=None, connect=CONNECT_TIMEOUT_SECONDS, sock_read=idle_seconds)
         headers = {"Content-Length": str(len(body)), **(headers or {})}
-        with _translate_errors(server):
+        with _translate_errors(server), self._adapt_connect_timeout(server) as connect_seconds:
+            timeout = aiohttp.ClientTimeout(total=None, connect=connect_seconds, sock_read=idle_seconds)
             address = self._get_address(server, path)
             async with self._session.post(**address, data=data, headers=headers, timeout=timeout) as response:
                 self._has_response = True
+                self._connect_timeouts.pop(server, None)
                 if response.status == 409:
                     raise RefusedError(*msgspec.json.decode(await response.read(), type=tuple[str, str]))
                 if response.status != 200:

@@ -200,8 +200,9 @@ class Connection:
     async def _probe_aggregator(self, name: str) -> None:
         await asyncio.sleep(_PROBE_SECONDS)
         while self.announcement and name in self.announcement.placement.incarnations:
-            with contextlib.suppress(UnavailableError):
-                await self.transport.call(name, routes.PING, None, idle_seconds=_PROBE_SECONDS)
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(2 * _PROBE_SECONDS):
+                    await self.transport.call(name, routes.PING, None)
                 return
             await self.send_report(WorkerReport("unreachable", self.announcement.head.round + 1, aggregator=name))
             await asyncio.sleep(_PROBE_SECONDS)

@@ -27,6 +27,7 @@ from pullpush.server.commit_log.interface import (
     LEASE_SECONDS,
     CommitLog,
     DeposedError,
+    compute_lease_seconds,
     decode_head,
     encode_head,
     get_head_id,
@@ -179,7 +180,8 @@ class EtcdLog(CommitLog):
         entry = await self._read_leader()
         if entry and entry["value"] not in map(encode_base64, (name, *lost)):
             return None
-        self._lease_id = (await self._post("lease/grant", {"TTL": LEASE_SECONDS}))["ID"]
+        lease_seconds = compute_lease_seconds(self._transport.config, name)
+        self._lease_id = (await self._post("lease/grant", {"TTL": lease_seconds}))["ID"]
         transaction = {
             "compare": [_compare_revision(LEADER_KEY, int(entry.get("mod_revision", 0)))],
             "success": [{"request_put": {"key": LEADER_KEY, "value": encode_base64(name), "lease": self._lease_id}}],

@@ -6,17 +6,28 @@ from collections.abc import Set
 
 import msgspec
 
+from pullpush.concurrency import get_core_count
+from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
+_LEASE_SECONDS_PER_WORKER = 0.025
+"""For each worker per core. An announcement wakes them all, and the leader may not run until each has had the core."""
 MAX_HEAD_BYTES = 1_500_000
 """etcd refuses a request of more than 1.5 MiB. Only round 0's record, with the tensors' names, can be that large."""
 
 
 class DeposedError(PullPushError):
     """This coordinator's epoch no longer leads, or the head is not the one that it knows."""
+
+
+def compute_lease_seconds(config: Config, name: str) -> int:
+    """Returns how long coordinator `name` may be silent, if its host has as many cores as this one."""
+    host = config.servers[name].host if name in config.servers else None
+    worker_count = sum(group.count for group in config.document.workers if group.host == host)
+    return max(LEASE_SECONDS, int(_LEASE_SECONDS_PER_WORKER * worker_count / get_core_count()))
 
 
 def get_head_id(record: Record | None) -> str:

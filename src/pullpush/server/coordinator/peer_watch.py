@@ -5,7 +5,7 @@ from collections import Counter
 
 from pullpush.concurrency import TRANSIENT_ERRORS, maintain_tasks
 from pullpush.protocol import routes
-from pullpush.server.commit_log.interface import LEASE_SECONDS
+from pullpush.server.commit_log.interface import compute_lease_seconds
 from pullpush.transport.client import Transport
 
 PROBE_SECONDS = 0.2
@@ -53,7 +53,7 @@ class PeerWatch:
     async def _probe_peer(self, name: str) -> None:
         while True:
             try:
-                async with asyncio.timeout(LEASE_SECONDS):
+                async with asyncio.timeout(compute_lease_seconds(self._transport.config, name)):
                     self._peer_suspects[name] = await self._transport.call(name, routes.SUSPECTS, None)
                 self.suspects.discard(name)
             except (TimeoutError, *TRANSIENT_ERRORS):
