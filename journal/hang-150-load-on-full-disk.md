@@ -7,5 +7,6 @@ that replica never loaded, and after a restart of all hosts the others waited fo
 [HANG-108](hang-108-snapshot-on-full-disk.md) had covered only snapshots that the replica computes.
 
 **Fix.** A load uses a fetched copy even if it cannot store it. The scrub repeats the repair, and reports it until it succeeds.
+The retester of the core showed that two consecutive damaged records still failed, because the repair took the unwritten one for a record that was set aside. A load skips that check.
 
-**Test.** `test_replicas_with_full_disks_load_without_several_snapshots`.
+**Tests.** The last two of `tests/server/test_snapshot_on_full_disk.py`.

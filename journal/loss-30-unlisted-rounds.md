@@ -22,6 +22,8 @@ none. If its file was edited after the first `init`, it waits for every aggregat
 bundles as a new run, so only `init` can add what tells them apart. It writes `former-hosts.json`: the replica hosts of each earlier version that shares none with the new file.
 Empty replicas wait until a server on one host of each entry has answered, or for `resume --round 0`. `init` says so, and `check` fails. Copied data directories need no step.
 
+[LOSS-33](loss-33-moved-replicas.md) closed two gaps in this.
+
 **Its cost.** `init`'s directory is the same whether or not its bundles were ever started. A run that never started, and whose replica hosts all change, therefore waits too,
 unless its credentials and bundles are deleted first. Refusing the edit in `init` instead would also have refused to move a run with its data.
 

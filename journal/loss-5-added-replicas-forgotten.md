@@ -9,10 +9,23 @@ images, and committed 20 rounds again while the added replicas were up.
 it like any other, and passes the address on in its status. When no replica is ready yet, a starting one listens for 3 s before it accepts a proof, and waits for every replica
 that was introduced. The old files do not shrink the set again (loss-9-old-cluster-files.md).
 
-**What no fix can cover.** In one execution, three hosts restart from their own disks, and no replica was ever added. In the other, they restart from images with the same
-bytes, and no added replica reaches them. They receive the same messages in both, and must go on in the first. The 3 s are the bound between "reaches them" and "does not".
-The images must cover the whole machine, since a replica keeps its head's position beside the cluster file too, and the added replicas must be on hosts that the old files lack
-([LOSS-30](loss-30-unlisted-rounds.md)). A worker that saw a later round could tell the executions apart, but none need be running, and a hostile one could then stop any run.
+**A witness that the first argument overlooked.** A host with only an aggregator or a coordinator may not have been restored. Its answer to `/stored-replicas` now has its file's revision and
+replicas. Starting replicas wait if that file is newer than all of theirs, and lists a replica or an address that they do not know.
+
+**What no fix can cover.** Hosts A, B and C are stopped at round 10, and an image is taken of each whole machine, with its cluster file and head marker.
+
+1. They start again. No replica was ever added.
+2. They start again, D and E are added, and the run reaches round 30. All five stop, and A, B and C start from the images. D and E are down, or cannot reach them.
+
+From that last start on, A, B and C have the same bytes and receive the same messages. No launcher has survived, as one does in [LOSS-1](loss-1-two-etcd-clusters.md). In the first execution
+every server is up and the run must go on, so it goes on in the second. Any further host of the old file is restored too, or silent, or has a file that no revision shows as newer.
+
+| Way out | Why it is none |
+|---|---|
+| Wait longer than 3 s | Any finite wait only moves the bound, and the first execution has nobody to wait for. |
+| Require `resume` after each stop of all hosts | No run would survive a power loss or a resubmitted batch job by itself, and that command would then be routine. |
+| Ask the workers, or the operator's machine | None need be running, and a hostile worker could stop any run. |
+| Store the addition on A, B and C first | It is stored there, and the images predate it. |
 
 **Cost.** A start of all hosts takes up to 3 s longer, except for a new run on one machine.
 

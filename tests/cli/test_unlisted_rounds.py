@@ -12,10 +12,11 @@ from pullpush.config import Config, RunSettings
 from pullpush.launcher.deploy.cluster_plan import ClusterPlan
 from pullpush.launcher.local.local_cluster import LocalCluster, list_replica_stores
 from pullpush.launcher.topology import create_server_process
+from pullpush.storage.store import Store
 from tests.cli.commands import run_pullpush, start_pullpush, wait_until
-from tests.cli.test_etcd_member import TENSORS, cluster, commit_round, start_all_except  # noqa: F401
-from tests.cli.test_missing_data_directory import cluster_file  # noqa: F401
-from tests.cli.test_stale_servers import SPARE_HOST, save_variant
+from tests.cli.test_etcd_member import TENSORS, cluster, commit_round, start_all_except, wait_for_message  # noqa: F401
+from tests.cli.test_missing_data_directory import cluster_file, start_server  # noqa: F401
+from tests.cli.test_stale_servers import SPARE_HOST, save_variant, start_variant
 from tests.inspection.histories import truncate_history
 
 # ruff: noqa: F811
@@ -167,3 +168,49 @@ def test_moved_cluster_file_with_new_credentials_is_a_new_run(cluster_file):
         shutil.rmtree(cluster_file.with_name(name))
     with start_bundle(move_servers(cluster_file)), Client(cluster_file, timeout_seconds=180) as client:
         assert client.get_head().round == 0
+
+
+def test_moved_run_waits_while_only_a_minority_of_the_directories_is_copied(cluster_file):
+    with Client(cluster_file) as client:
+        head = client.get_head()
+    disk = cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
+    lagging, _, current = sorted(disk.glob("replica-*"), key=lambda directory: Store(directory).find_last_round())
+    truncate_history(lagging, 1)
+    bundle = move_servers(cluster_file)
+    shutil.copytree(lagging, bundle / "data" / lagging.name)
+    with Client(cluster_file, timeout_seconds=180) as client:
+        for _ in range(2):
+            with start_bundle(bundle):
+                check_waiting(client, "may have rounds on")
+        shutil.copytree(current, bundle / "data" / current.name, dirs_exist_ok=True)
+        with start_bundle(bundle):
+            assert client.get_head() == head
+
+
+def test_former_host_without_its_data_directory_answers_with_its_head_markers(cluster_file):
+    cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
+    document = Config.load(cluster_file).document
+    servers = [replace(spec, host="127.0.0.3") if spec.role == "replica" else spec for spec in document.servers]
+    servers.append(replace(servers[0], name="etcd-0", role="etcd", host="127.0.0.3", peer_port=servers[1].port))
+    replace(document, servers=tuple(servers)).save(cluster_file)
+    run_pullpush("init", cluster_file)
+    bundle = cluster_file.parent / "bundles/127.0.0.3"
+    with start_server(cluster_file), start_bundle(bundle), Client(cluster_file) as client:
+        check_waiting(client, "host 127.0.0.2 has rounds up to")
+
+
+def test_restored_replicas_wait_for_one_that_a_newer_file_on_another_host_lists(cluster):
+    """LOSS-5: only the aggregator's host was not restored from an image."""
+    cluster.stop()
+    servers = tuple(
+        replace(spec, host=SPARE_HOST) if spec.role == "aggregator" else spec
+        for spec in cluster.config.document.servers
+    )
+    added = replace(cluster.config.servers["replica-0"], name="replica-3", host="127.0.0.3")
+    run = replace(cluster.config.run, revision=3, data_directory="other-data")
+    start_variant(cluster, save_variant(cluster, "newer.toml", servers=(*servers, added), run=run), "aggregator-0")
+    wait_for_message(cluster, "variant", "listening")
+    save_variant(cluster, "cluster.toml", servers=servers, run=replace(cluster.config.run, revision=2))
+    start_all_except(cluster, "aggregator-0")
+    with Client(cluster.config.path) as client:
+        check_waiting(client, "lists replica-3")

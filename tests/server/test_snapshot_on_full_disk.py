@@ -22,6 +22,11 @@ def write_or_fail(store, commit, *arguments):
 Store.write_snapshot_part = write_or_fail
 runpy.run_module(sys.argv.pop(1), run_name="__main__")
 """
+FAILING_RECORD_WRITES = """
+def fail_write(*arguments):
+    raise OSError(errno.ENOSPC, "No space left on device")
+Store.write_record = fail_write
+"""
 
 
 def fill_disk(replica):
@@ -91,3 +96,24 @@ def test_replicas_with_full_disks_load_without_several_snapshots(cluster, tmp_pa
     check_archive(cluster.config.path, tmp_path / "archive", 7)
     with Client(cluster.config.path) as client:
         assert client.get_model(3)["weight"].any()
+
+
+def test_replica_with_a_full_disk_loads_with_two_consecutive_damaged_records(cluster):
+    cluster.start()
+    commit_rounds(cluster.config.path, 3)
+    stores = list_replica_stores(cluster.config)
+    wait_until(lambda: all(store.find_last_round() == 3 for store in stores))
+    replica = cluster.processes["replica-0"]
+    replica.kill()
+    for round_number in (0, 1):
+        stores[0].get_path(round_number, "record").write_bytes(b"damaged")
+    fill_disk(replica)
+    replica.command[2] = REPLICA_WITH_FULL_DISK.replace("runpy.run_module", FAILING_RECORD_WRITES + "runpy.run_module")
+    replica.start()
+
+    def read_decided_status():
+        status = client.get_replica_statuses()["replica-0"]
+        return status and (status.is_loaded or "set aside" in status.problem) and status
+
+    with Client(cluster.config.path) as client:
+        assert wait_until(read_decided_status).is_loaded

@@ -195,6 +195,17 @@ class CommitRequest(Struct, frozen=True):
     log_id: LogId
 
 
+class HostState(Struct, frozen=True):
+    """Any server to a starting replica: what its host knows of the run's replicas."""
+
+    positions: dict[str, tuple[int, int]]
+    """By replica, listed or not: the newest position in its directory or its head marker."""
+    revision: int
+    """That of its cluster file."""
+    replicas: tuple[ServerSpec, ...]
+    """Those of its cluster file."""
+
+
 class RunFailure(Struct, frozen=True):
     """Leader to replica: why no round follows `head_id` in `generation`.
 

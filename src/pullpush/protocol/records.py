@@ -195,9 +195,11 @@ class Resumption(Struct, frozen=True):
 
     def gives_up(self, record: Record | None) -> bool:
         """Returns whether `record` is from before this decision, and is neither its head nor an ancestor of that."""
-        if record is None or not self.supersedes(record.generation):
-            return False
-        return record.round > self.last_round or record.generation > self.head_generation
+        return record is not None and self.gives_up_position(*record.position)
+
+    def gives_up_position(self, generation: int, round_number: int) -> bool:
+        """Returns `gives_up` for a record with this position."""
+        return self.supersedes(generation) and (round_number > self.last_round or generation > self.head_generation)
 
     def add_superseded(self, generations: Iterable[int]) -> "Resumption":
         """Returns this decision as one that also supersedes `generations`."""

@@ -10,6 +10,7 @@ from pullpush.protocol.messages import (
     AdoptedMembership,
     Announcement,
     CommitRequest,
+    HostState,
     Introduction,
     JoinReply,
     LeaveReply,
@@ -68,7 +69,7 @@ _READERS = ("coordinator", "aggregator", "replica", "operator")
 PING = MessageRoute[None, float]("ping", (*_OPERATOR, *_WORKER))
 MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
-STORED_REPLICAS = MessageRoute[None, dict[str, Record]]("stored-replicas", ("replica",))
+STORED_REPLICAS = MessageRoute[None, HostState]("stored-replicas", ("replica",))
 
 # Coordinators
 SUBSCRIBE = Route("subscribe", _WORKER)

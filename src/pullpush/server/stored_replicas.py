@@ -10,14 +10,17 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID
-from pullpush.protocol.records import Record
+from pullpush.protocol.membership import FileVersion
+from pullpush.protocol.messages import HostState
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.storage.data_origin import get_head_marker_path, read_marked_position
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.storage.store import Store
 from pullpush.transport.service import Call, Service
 
 FORMER_HOSTS_FILE_NAME = "former-hosts.json"
 """In the credentials: the replica hosts of each earlier cluster file that shares none with the current one."""
+FORMER_HOSTS_PROBLEM = "the run may have rounds on"
 
 
 def read_former_hosts(config: Config) -> list[tuple[str, ...]]:
@@ -34,40 +37,61 @@ def read_former_hosts(config: Config) -> list[tuple[str, ...]]:
 def describe_former_hosts(hosts: tuple[str, ...]) -> str:
     """Returns why empty replicas wait because of one entry of `read_former_hosts`."""
     return (
-        f"the run may have rounds on {', '.join(hosts) or 'the hosts of an earlier cluster file'}, so empty replicas "
+        f"{FORMER_HOSTS_PROBLEM} {', '.join(hosts) or 'the hosts of an earlier cluster file'}, so empty replicas "
         "wait; copy the data directories from there, or list the replicas there again. If the run never started, "
-        "`pullpush resume --round 0` starts it once its servers are up"
+        "delete the operator's credentials and bundles directories and run `pullpush init` again, or, if its servers "
+        "are already up, use `pullpush resume --round 0`"
     )
 
 
-def _read_stored_heads(config: Config) -> dict[str, Record]:
-    """Returns the head of each replica with a trained round in this host's data directory, listed or not."""
-    heads = {}
+def check_copied_directories(config: Config, view: ReplicaView) -> None:
+    """Raises UnavailableError if the run has left its hosts since its head, and a majority of the replicas are empty.
+
+    Call it before copying any round, after which an empty directory would look like one from a former host.
+    """
+    head = view.newest_head
+    empty_names = sorted(name for name, status in view.statuses.items() if status.is_loaded and status.head is None)
+    holders = [name for name, status in view.statuses.items() if status.head]
+    if head is None or view.ready or not empty_names or view.replica_sets.intersects_every_majority(holders):
+        return
+    revision = ((head.membership and head.membership.file_version) or FileVersion()).revision
+    is_resumed = view.resumption.supersedes(head.generation)
+    if not is_resumed and revision < (config.run.revision or 0) and read_former_hosts(config):
+        raise UnavailableError(
+            f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; copy the directories of "
+            f"{', '.join(empty_names)} from there too, or, {view.describe_remedy()}"
+        )
+
+
+def _read_host_state(config: Config) -> HostState:
+    """Returns this host's state. A head marker stands in for a directory that is not mounted, or has another path."""
+    names = (path.stem for path in config.path.parent.glob(get_head_marker_path(config, "*").name))
+    positions = {name: position for name in names if (position := read_marked_position(config, name))}
     for directory in config.resolve_path(config.run.data_directory).glob("*"):
         store = Store(directory)
         with contextlib.suppress(OSError):  # Such as for lost+found.
             head = next(filter(None, map(store.find_record, range(store.find_last_round(), 0, -1))), None)
             # A directory with another name was moved aside.
             if head and (head.membership is None or directory.name in head.membership.replicas):
-                heads[directory.name] = head
-    return heads
+                positions[directory.name] = max(head.position, positions.get(directory.name, head.position))
+    return HostState(positions, config.run.revision or 0, tuple(config.get_servers("replica")))
 
 
 def serve_stored_replicas(service: Service) -> None:
     """Adds the route that `StoredReplicas` calls."""
 
-    async def handle_request(call: Call, _: None) -> dict[str, Record]:
-        return await asyncio.to_thread(_read_stored_heads, service.config)
+    async def handle_request(call: Call, _: None) -> HostState:
+        return await asyncio.to_thread(_read_host_state, service.config)
 
     service.add_message_route(routes.STORED_REPLICAS, handle_request)
 
 
 class StoredReplicas:
-    """The heads in each server host's data directory, as of its last answer."""
+    """The state of each server host, as of its last answer."""
 
     def __init__(self, service: Service) -> None:
         self._service = service
-        self._host_heads: dict[str, dict[str, Record]] = {}
+        self._host_states: dict[str, HostState] = {}
 
     async def check_hosts(self, view: ReplicaView) -> None:
         """Raises UnavailableError if a host may have later rounds than `view`, of a replica not listed there."""
@@ -75,12 +99,16 @@ class StoredReplicas:
         hosts = sorted({spec.host for spec in config.servers.values()})
         await gather_all(map(self._read_host, hosts))
         position = view.newest_head.position if view.newest_head else (0, 0)
-        for host, heads in sorted(self._host_heads.items()):
+        revision = max(status.file_version.revision for status in view.statuses.values())
+        addresses = {
+            (spec.name, spec.host, spec.port) for status in view.statuses.values() for spec in status.listed_servers
+        }
+        for host, state in sorted(self._host_states.items()):
             listed_names = {spec.name for spec in config.get_servers("replica") if spec.host == host}
             last_rounds = {
-                name: head.round
-                for name, head in heads.items()
-                if name not in listed_names and head.position > position and not view.resumption.gives_up(head)
+                name: stored[1]
+                for name, stored in state.positions.items()
+                if name not in listed_names and stored > position and not view.resumption.gives_up_position(*stored)
             }
             if last_rounds:
                 raise UnavailableError(
@@ -88,13 +116,19 @@ class StoredReplicas:
                     f"{', '.join(sorted(last_rounds))}, which {config.path} does not list there; list and start them "
                     f"there until the run commits again, or, {view.describe_remedy()}"
                 )
+            unknown_names = [spec.name for spec in state.replicas if (spec.name, spec.host, spec.port) not in addresses]
+            if unknown_names and state.revision > revision:
+                raise UnavailableError(
+                    f"the newer cluster file of host {host} lists {', '.join(unknown_names)}, which may hold later "
+                    f"rounds; copy the newest bundles to every host, or, {view.describe_remedy()}"
+                )
         if view.newest_head is None and not view.resumption.generation:
             for former_hosts in read_former_hosts(config):
-                if self._host_heads.keys().isdisjoint(former_hosts):
+                if self._host_states.keys().isdisjoint(former_hosts):
                     raise UnavailableError(describe_former_hosts(former_hosts))
         # Before a run has used etcd, only the host of its coordinator has its commit log. An edit may have moved it.
         roles = ("coordinator", "aggregator") if (config.run.revision or 0) > 1 else ("coordinator",)
-        silent_hosts = {spec.host for spec in config.servers.values() if spec.role in roles} - self._host_heads.keys()
+        silent_hosts = {spec.host for spec in config.servers.values() if spec.role in roles} - self._host_states.keys()
         if silent_hosts and view.log_id == NO_LOG_ID:
             raise UnavailableError(
                 f"waiting for a server on {', '.join(sorted(silent_hosts))}, where the run may have started; "
@@ -105,7 +139,7 @@ class StoredReplicas:
         """Keeps the first answer of any server on `host`."""
         service = self._service
         if host == service.spec.host:
-            self._host_heads[host] = await asyncio.to_thread(_read_stored_heads, service.config)
+            self._host_states[host] = await asyncio.to_thread(_read_host_state, service.config)
             return
         calls = [
             start_task(service.transport.call(name, routes.STORED_REPLICAS, None, idle_seconds=STATUS_TIMEOUT_SECONDS))
@@ -114,5 +148,5 @@ class StoredReplicas:
         ]
         for finished in asyncio.as_completed(calls, timeout=STATUS_TIMEOUT_SECONDS):
             with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
-                self._host_heads[host] = await finished
+                self._host_states[host] = await finished
                 return

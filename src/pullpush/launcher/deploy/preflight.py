@@ -30,7 +30,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.placement import choose_slice_count
-from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts
+from pullpush.server.stored_replicas import FORMER_HOSTS_PROBLEM
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -196,7 +196,7 @@ def check_disks(
         required_bytes[host] += estimate_replica_bytes(config, layout, first_round, manifest)
         free_bytes[host] = status.free_bytes
         if status.problem:
-            is_blocked = status.problem in map(describe_former_hosts, read_former_hosts(config))
+            is_blocked = status.problem.startswith(FORMER_HOSTS_PROBLEM)
             yield Finding("error" if is_blocked else "warning", "replica", f"{name}: {status.problem}")
     for host, size in required_bytes.items():
         free = free_bytes[host]

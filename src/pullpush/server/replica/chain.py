@@ -67,7 +67,7 @@ class Chain:
                 break
         if head:
             # The peers wait for this load, so a full disk must not fail it. The scrub repeats the repairs.
-            source = RepairingSource(self.store, self._peers, lambda: None, is_write_optional=True)
+            source = RepairingSource(self.store, self._peers, lambda: None, is_loading=True)
             self._allocate_states(await source.read_record(0))
             snapshot_round = await source.load_newest_snapshot(self._state, head.round)
             for record in await source.read_records(snapshot_round + 1, head.round):

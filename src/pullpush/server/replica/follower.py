@@ -27,7 +27,7 @@ from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introduc
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
-from pullpush.server.stored_replicas import StoredReplicas
+from pullpush.server.stored_replicas import StoredReplicas, check_copied_directories
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
@@ -206,6 +206,7 @@ class Follower:
             await self._drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has done this.
         view.check_history(logged)
         await self._check_standing(view, logged_revoked)
+        check_copied_directories(self._service.config, view)
         await self._reach_record(view.newest_head, view)
         if view.is_obsolete(logged):
             logged = None

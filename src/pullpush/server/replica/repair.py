@@ -29,7 +29,7 @@ _logger = logging.getLogger(__name__)
 class RepairingSource(Source):
     """Reads the local store. Whatever is missing or damaged there is fetched from a peer and stored durably.
 
-    With `is_write_optional`, a read succeeds even if the fetched copy cannot be stored.
+    With `is_loading`, the caller holds the chain's lock, and a read succeeds even if its copy cannot be stored.
     """
 
     def __init__(
@@ -38,9 +38,10 @@ class RepairingSource(Source):
         peers: ReplicaSource,
         get_head: Callable[[], Record | None],
         *,
-        is_write_optional: bool = False,
+        is_loading: bool = False,
     ) -> None:
-        self._ignored_write_errors = (OSError,) if is_write_optional else ()
+        self._is_loading = is_loading
+        self._ignored_write_errors = (OSError,) if is_loading else ()
         self._store = store
         self._get_head = get_head
         self._peers = peers
@@ -85,7 +86,7 @@ class RepairingSource(Source):
 
     def _restore_record(self, record: Record, descendant: Record) -> None:
         """Does not yield to the event loop, so the chain cannot set rounds aside between the check and the write."""
-        if descendant not in (self._get_head(), self._store.find_record(descendant.round)):
+        if not self._is_loading and descendant not in (self._get_head(), self._store.find_record(descendant.round)):
             raise IntegrityError(f"round {descendant.round} was set aside during the repair of round {record.round}")
         with contextlib.suppress(*self._ignored_write_errors):
             self._store.write_record(record)
