@@ -72,8 +72,32 @@ skewed and shifted shards, and some restarts. The simulation uses the rule `mean
 (plain: 51 and 48%). Of the 48, one with shifted shards fell from 63 to 41% (plain: 26%). The retester found worse with one class per worker and a mean of 10: real runs lost 12 to 54 points.
 Four such simulated runs fell from 85 to 94% to 23, 54, 64 and 70% (plain: 20 to 33%). Their offsets grow too slowly to count as skew.
 
+## One class per worker
+
+That cost was a regression of 0.2.1. Without the committed statistics, such a worker's gradient only shrinks the variation within its class, and exact offsets do not help:
+centered inputs then end at 37% against 98%. Its offsets cannot identify it, since the buffers' error is larger.
+
+Its gradients can. The samples of one class agree on the gradient of a BatchNorm bias, with a correlation of 0.3 to 0.75, against 0.02 for ten classes. The worker derives that from the cosines
+of consecutive batches in one round. IID regression on large targets has the same correlation, but there the fleet's update equals the worker's, so both are required.
+Such a worker keeps the committed statistics' weight. Its offsets still move slowly while the mean moves fast, which 0.2.0 lacked.
+
+| Mean final accuracy of simulated AdamW runs | Plain | 0.2.0 | 0.2.1 | Now |
+|---|--:|--:|--:|--:|
+| Three of the retester's runs with a mean of 10 | 28.4 | 86.5 | 42.6 | 95.4 |
+| 51 runs, 48 with one class per worker, on which the rule was chosen | | 55.1 | 55.1 | 64.0 |
+| 80 random runs of all kinds, on new seeds | 60.9 | 63.4 | 72.1 | 71.9 |
+
+The last column includes [WRONG-160](wrong-160-restart-off-center.md). On real processes the retester's seeds 2, 3 and 4 end at 92, 98 and 98% (0.2.0: 77, 93 and 96%; 0.2.1: 65, 74 and 42%).
+
+**Cost, and what stays open.** The random runs gain nothing on average, and single ones move by tens of points under any change. Ten of the 80 end more than 2 points below 0.2.1, by up to 23,
+and ten below 0.2.0, by up to 21. Three end 3 to 9 below plain BatchNorm (0.2.1: one). At rates of 0.001 or less, some workers with two classes pass for having one.
+A worker never decides if its rounds have at most eight batches, or if no BatchNorm bias is trained.
+
 ## Failed attempts
 
+- Under Adam, no weight on the committed statistics above a mean of 2.5, with offsets at the full rate. Two classes per worker gained up to 15 points, but one class fell from 97 to 42%.
+- Giving a worker with one class the whole rule of 0.2.0, or a fixed weight of 0.2, 0.5 or 1: 63, 65, 62 and 54% over 24 runs, against 66% with slower offsets.
+- Deciding by the correlation alone took IID regression from 67 to 11%. Deciding after a round that the deadline had cut to four steps left a real run at 63%.
 - Enlarging the contributed deviation, and giving the batch statistics the whole weight once the offsets are large. Both come too late.
 - Undoing a round whose means ran away, and continuing on batch statistics: the switch changes the function. It ended up to 50 points below plain.
 - A limit in the mean and not its square, or a switch from no weight to the full one: runs ended as low as 13%.
@@ -89,7 +113,8 @@ Four such simulated runs fell from 85 to 94% to 23, 54, 64 and 70% (plain: 20 to
 
 ## Test
 
-`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py and `test_adam_on_inputs_that_are_far_from_zero` compare real runs with plain BatchNorm. That file has two expected failures:
+`test_inputs_that_are_not_centered` in tests/pytorch/test_batch_norm_inputs.py and `test_adam_on_inputs_that_are_far_from_zero` compare real runs with plain BatchNorm.
+tests/pytorch/test_batch_norm_large_means.py covers one class per worker. The first file has two expected failures:
 
 - Shards that are 30 deviations apart end at 40.6 to 48.1% over the sketch seeds 0 to 39, against 43.0% with plain BatchNorm. Seed 13 is more than 2 points below.
 - The committed variance still lacks the variance between workers.

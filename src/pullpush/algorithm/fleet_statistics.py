@@ -30,6 +30,8 @@ MAX_MEAN_PER_OFFSET = 25.0
 MAX_MEAN_ABOVE_OFFSET = 8.0
 """The buffers' error grows with a layer's typical committed mean, and a worker measures that error as an offset. Its
 offsets are negligible if the mean exceeds their root mean square by this factor, or by this many deviations."""
+MAX_OFFSET_AGE = 4
+"""For this many rounds, a worker's last offsets are more accurate than a calibration against a large committed mean."""
 MAX_APPLIED_OFFSET = 6.0
 """The limit of the root mean square of the offsets that a layer adds. Later layers cannot train on larger ones."""
 SPARSE_DEVIATION_FRACTION = 0.3
@@ -88,6 +90,8 @@ class FleetStatistics:
         """Per layer, the curvature along its mean per squared mean, over 1 - momentum; infinity if unknown."""
         self.has_adaptive_steps = False
         """Whether the optimizer normalizes its steps. The offsets, and not the curvature, then set the limit."""
+        self.has_single_class: bool | None = None
+        """Whether one class dominates the shard, so that it needs the gradient of the batch's mean; None if unknown."""
         self.is_data = np.zeros(sum(channel_counts), np.bool_)
         """The channels that are features of the data itself, and so cannot die."""
         self._local_steps = local_steps
@@ -101,6 +105,9 @@ class FleetStatistics:
         # The largest so far, because training can shrink a mean without lowering the curvature along it.
         self._peak_own_means, self._peak_committed_means = np.zeros((2, len(self._epsilons)))
         self._has_centered_inputs = True
+        self._last_offsets = np.full((2, len(self._epsilons)), np.nan)
+        """The mean offsets and their anchors after round `_last_offsets_round`; NaN unless the mean is large."""
+        self._last_offsets_round = 0
         self._fallback_round_count = 0
         self._fallback_end = 0
         """The first round in which the committed statistics have weight again, after a divergence."""
@@ -125,7 +132,28 @@ class FleetStatistics:
         has_returned = self._round_number <= self._fallback_end
         self._fallback_round_count = max(4 * self._fallback_round_count * has_returned, 1)
         self._fallback_end = self._round_number + self._fallback_round_count
+        self._last_offsets[:] = np.nan
         self._reset_measurements()
+
+    def export_state(self) -> Doubles | None:
+        """Returns what a restarted worker cannot measure, or None if the inputs are centered."""
+        if self._has_centered_inputs:
+            return None
+        arrays = *self._last_offsets, self._peak_own_means, self._peak_committed_means
+        flag = math.nan if self.has_single_class is None else self.has_single_class
+        scalars = self._last_offsets_round, flag, *self._peak_learning_rates.values()
+        return np.concatenate([[len(self._epsilons)], *arrays, scalars])
+
+    def import_state(self, state: Doubles) -> None:
+        """Takes a result of `export_state` before the first `begin_round`. Ignores one of other layers."""
+        if state[0] != len(self._epsilons):
+            return
+        arrays, scalars = np.split(state[1:].copy(), [4 * len(self._epsilons)])
+        self._last_offsets, (self._peak_own_means, self._peak_committed_means) = arrays.reshape(2, 2, -1)
+        self._last_offsets_round = int(scalars[0])
+        self.has_single_class = None if np.isnan(scalars[1]) else bool(scalars[1])
+        self._peak_learning_rates = dict(enumerate(scalars[2:].tolist()))
+        self._has_centered_inputs = False
 
     def _reset_measurements(self) -> None:
         shape = 2, len(self._epsilons)
@@ -227,8 +255,11 @@ class FleetStatistics:
         if self._round_number > 1 and self._is_calibrating.any():
             is_buffer_error = self._is_calibrating & self._get_is_off_center() & self._get_has_negligible_offsets()
             # The data's own mean does not move, and an error below one deviation is cheaper than a lost offset.
-            is_buffer_error &= ~self.is_data & (self._compute_offset_sizes() > 1)
+            is_buffer_error &= ~self.is_data & (self._compute_offset_sizes() > 1) & (not self.has_single_class)
             self._anchors[0, is_buffer_error] = self._offsets[0, is_buffer_error] = 0
+            if 0 <= self._round_number - self._last_offsets_round <= MAX_OFFSET_AGE:
+                is_known = self._is_calibrating & ~self._is_sparse & np.isfinite(self._last_offsets[0])
+                self._offsets[0, is_known], self._anchors[0, is_known] = self._last_offsets[:, is_known]
 
     def _raise_peaks(self, peaks: Doubles, values: Doubles) -> None:
         """Raises each channel's peak to the median absolute value of its layer."""
@@ -286,7 +317,10 @@ class FleetStatistics:
         )
         self._has_offsets |= self._get_is_measured()
         self._is_unfit[:] = False
-        self._finished_round_number = self._round_number
+        self._finished_round_number = self._last_offsets_round = self._round_number
+        has_large_mean = (self._peak_committed_means > MAX_COMMITTED_MEAN) & (not self._has_centered_inputs)
+        has_large_mean &= self._has_offsets & ~self.is_data
+        self._last_offsets = np.where(has_large_mean, [self._offsets[0], self._anchors[0]], np.nan)
         offsets = self._offsets + ANCHOR_WEIGHT * (self._anchors - self._offsets)
         return self._convert_to_buffers(self._predict_statistics(outer_momentum, gains), offsets, weights)
 
@@ -316,7 +350,8 @@ class FleetStatistics:
             self._rate_factor * self._get_step_fractions() * self._peak_own_means**2, MAX_MEAN_SENSITIVITY
         )
         np.maximum(weights, 1 - MAX_MEAN_SENSITIVITY / sensitivities, out=weights)
-        weights[self._is_initial | self._get_is_off_center() | (self._round_number < self._fallback_end)] = 1
+        is_off_center = self._get_is_off_center() & (not self.has_single_class)
+        weights[self._is_initial | is_off_center | (self._round_number < self._fallback_end)] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
         weights[self._is_sparse] = 1
         return weights

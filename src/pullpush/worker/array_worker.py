@@ -36,6 +36,7 @@ from pullpush.worker.environment import (
 )
 from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
+from pullpush.worker.statistics_file import StatisticsFile
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
 from pullpush.worker.views import ViewDict
@@ -154,6 +155,7 @@ class ArrayWorker:
         if head.is_final:
             self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
+            self.statistics_file.remove_files()
             record_final_round()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
@@ -278,6 +280,7 @@ class ArrayWorker:
         directory = select_worker_state_directory(self.config) / "corrections"
         self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction)
         self._correction_files.load_correction(self.verified_commit.round)
+        self.statistics_file = StatisticsFile(directory, reply.manifest.run_id, self.index)
         state = self._committed.state
         self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""

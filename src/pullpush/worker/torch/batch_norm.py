@@ -13,6 +13,7 @@ from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
 from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.worker.torch.single_class_detector import SingleClassDetector
 
 
 class FleetBatchNorm:
@@ -45,6 +46,9 @@ class FleetBatchNorm:
         self._recorded_step_count = 0
         self._next_step_count = 0
         self._calibration_step_count = 0
+        self._detectors: dict[Normalizer, SingleClassDetector] = {}
+        self._round_number = 0
+        self._observed_round_number: int | None = None
 
     def begin_round(self, round_number: int, learning_rate: ArrayLike) -> None:
         """Starts from the model's buffers, which must be the committed ones."""
@@ -64,6 +68,8 @@ class FleetBatchNorm:
             self.statistics.step_factors = self._compute_step_factors(self._optimizer)
         elif self._optimizer:
             self.statistics.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
+        self._round_number = round_number
+        self._detect_single_class()
         self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
         self._calibration_step_count = self.statistics.calibration_step_count
         self._prepare_steps(0)
@@ -109,6 +115,9 @@ class FleetBatchNorm:
             return True
         if has_calibrated and self._widen_window():
             return True
+        if has_calibrated:
+            for detector in self._detectors.values():
+                detector.discard_gradients()
         self._store_buffers(self.statistics.estimate_buffers())
         self._prepare_steps(step_count)
         return False
@@ -116,11 +125,33 @@ class FleetBatchNorm:
     def finish_round(self, step_count: int, outer_momentum: float) -> None:
         """Sets the buffers to this worker's contribution."""
         self._record(step_count)
+        for detector in self._detectors.values():
+            if detector.finish_round():
+                self._observed_round_number = self._round_number
         self._store_buffers(self.statistics.finish_round(outer_momentum))
 
     def close(self) -> None:
         """Gives the layers their own behavior back."""
         self._redirection.close()
+        self._close_detectors()
+
+    def _close_detectors(self) -> None:
+        while self._detectors:
+            self._detectors.popitem()[1].close()
+
+    def _detect_single_class(self) -> None:
+        """Decides on the previous round if the detectors have observed it, and otherwise has them observe this one."""
+        if self._round_number - 1 == self._observed_round_number:
+            self.statistics.has_single_class = any(
+                detector.has_single_class(normalizer.sample_count[0].item())
+                for normalizer, detector in self._detectors.items()
+            )
+        self._observed_round_number = None
+        self._close_detectors()
+        if self.statistics.has_adaptive_steps and self.statistics.has_single_class is None:
+            for layer, normalizer in zip(self._layers, self._normalizers, strict=True):
+                if isinstance(bias := getattr(layer, "bias", None), Tensor) and bias.requires_grad:
+                    self._detectors[normalizer] = SingleClassDetector(bias)
 
     def _find_data_channels(self) -> NDArray[np.bool_]:
         is_data: NDArray[np.bool_] = _gather([[normalizer.is_hidden] for normalizer in self._normalizers])[0] == 0

@@ -26,6 +26,8 @@ class Normalizer:
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
+        self.sample_count = self._zeros.clone()
+        """The samples in the largest batch so far."""
         self.is_hidden = self._zeros + (not is_input_candidate)
         """1 for a channel that an earlier layer has computed, and 0 for one of the data."""
         self._is_input_candidate = is_input_candidate
@@ -36,6 +38,7 @@ class Normalizer:
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
+        self.sample_count.clamp_(min=inputs.shape[0])
         if self._is_input_candidate and inputs.requires_grad:
             self._record_hidden_channels(inputs)
         # A compiler fuses the plain form, which also has the error message for a batch of one value.

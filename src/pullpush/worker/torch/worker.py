@@ -98,6 +98,8 @@ class Worker:
                 self._batch_norm = FleetBatchNorm(model, config.run.local_steps, optimizer)
         arrays = convert_to_arrays(tensors)
         self.array_worker = ArrayWorker(arrays, cluster_file, specs=specs, index=index)
+        if self._batch_norm and (state := self.array_worker.statistics_file.load_state()) is not None:
+            self._batch_norm.statistics.import_state(state)
         self.config = self.array_worker.config
         self.index = self.array_worker.index
         self.round: Round | None = None
@@ -337,6 +339,8 @@ class Worker:
             self._reset_optimizer()  # A squared gradient overflowed, but no weight did.
         elif is_stalled and self.step_count > 0 and not outcome.is_included:
             self._reset_optimizer()  # A large momentum could make every later round stall after its first steps.
+        if self._batch_norm and (state := self._batch_norm.statistics.export_state()) is not None:
+            self.array_worker.statistics_file.save_state(state)
 
     def _reset_optimizer(self) -> None:
         restore_states(self._optimizer, self._initial_state, self._group_state.keys)
