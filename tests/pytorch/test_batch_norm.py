@@ -57,11 +57,10 @@ def train_round(request):
         batch_norm = FleetBatchNorm(model, local_steps=10)
         batch_norm.begin_round(request.param, learning_rate)
         run_model = model if run_model is None else run_model
-        if request.param == 1:  # That round refits the first layer to these inputs, and begins again.
+        if request.param == 1:  # That round refits the first training layer to these inputs, and begins again.
             initial_state = copy.deepcopy(model.state_dict())
             run_model(create_batches()[0])
-            is_training = next(layer.training for layer in model.modules() if hasattr(layer, "running_var"))
-            assert batch_norm.record_steps(1) == is_training
+            assert batch_norm.record_steps(1)
             model.load_state_dict(initial_state)
             batch_norm.begin_round(1, learning_rate)
         for step_count, batch in enumerate(create_batches(), start=1):

@@ -59,12 +59,17 @@ MAX_OUTPUT_SIZE = 2.0
 MIN_OUTPUT_DEVIATION = 0.15
 """Buffers fit a worker's data if a typical channel's root mean square and standard deviation are within these."""
 LATER_ROUND_TOLERANCE = 10.0
-"""Widens both limits after round 1, when the buffers are the fleet's own and a large offset is the worker's skew."""
+"""Widens both limits once the buffers are the fleet's own and a large offset is the worker's skew."""
 MAX_INPUT_SIZE_FACTOR = 1.6
-"""In round 1, the root mean square of the first layer's output must be within this factor of 1."""
+"""With round 0's buffers, the root mean square of the first layer's output must be within this factor of 1."""
 MAX_INPUT_DEVIATION_FACTOR = 1.25
 MAX_INPUT_MEAN = 0.4
 """After a convolution, which hardly separates classes, its deviation and its mean must also be within these."""
+MAX_DEVIATION_DROP = 0.3
+"""After a later convolution, the log deviation may be lower by this plus twice the size of the earlier layers' offsets.
+See journal/wrong-120-reinitialized-layers.md."""
+SKIPPED_LAYERS_OFFSET = 0.5
+"""Frozen earlier layers count as having offsets of this size times their share of all layers."""
 RATE_FACTOR_MARGIN = 1.25
 """Lets a rising learning rate change the coefficients a few times in a round, and not at every step."""
 
@@ -81,9 +86,7 @@ class FleetStatistics:
     3. `finish_round`.
     """
 
-    def __init__(
-        self, channel_counts: list[int], epsilons: list[float], local_steps: int, *, is_convolutional: bool = False
-    ) -> None:
+    def __init__(self, channel_counts: list[int], epsilons: list[float], local_steps: int) -> None:
         self.window = min(max(local_steps // 5, 1), 32)
         """The number of steps over which statistics are averaged."""
         self.step_factors = np.full(len(channel_counts), np.inf)
@@ -94,13 +97,22 @@ class FleetStatistics:
         """Whether one class dominates the shard, so that it needs the gradient of the batch's mean; None if unknown."""
         self.is_data = np.zeros(sum(channel_counts), np.bool_)
         """The channels that are features of the data itself, and so cannot die."""
+        self.call_order = list(range(len(channel_counts)))
+        """The indices of the layers that have run in training mode, in the order of their first calls."""
+        self.is_convolutional = np.zeros(len(channel_counts), np.bool_)
+        """Per layer, whether it normalizes the feature maps of a convolutional network."""
+        self.is_deferred = np.zeros_like(self.is_data)
+        """The channels that wait for `judge_deferred_layers`."""
         self._local_steps = local_steps
         self._layer_indices = np.repeat(np.arange(len(channel_counts)), channel_counts)
         self._epsilons = np.repeat(epsilons, channel_counts)
         self._round_number = 0
         self._finished_round_number: int | None = None
         self._peak_learning_rates: dict[int, float] = {}
-        self._is_convolutional = is_convolutional
+        self._is_pretrained = np.ones_like(self.is_data)
+        """The channels whose buffers the fleet has not trained, as far as this worker has seen."""
+        self._committed, self._start = np.full((2, 2, len(self._epsilons)), np.nan)
+        self._has_run, self._was_deferred = np.zeros((2, len(self._epsilons)), np.bool_)
         self._is_unfit = np.zeros(len(self._epsilons), np.bool_)
         # The largest so far, because training can shrink a mean without lowering the curvature along it.
         self._peak_own_means, self._peak_committed_means = np.zeros((2, len(self._epsilons)))
@@ -177,6 +189,11 @@ class FleetStatistics:
         # A window that is longer than a round continues the last round's averages.
         is_continued = (self.window > self._local_steps) & np.isfinite(self._sums).all(axis=0)
         self._previous_sums = np.where(is_continued, self._sums, 0)
+        if round_number != self._round_number:
+            self._has_run |= self._get_is_measured() | self._was_deferred
+            is_unchanged = self._average_by_layer((self._encode(buffers) != self._committed).any(axis=0)) == 0
+            self._is_pretrained = (round_number == 1) | is_unchanged & ~self._has_run
+        self.is_deferred[:] = self._was_deferred[:] = False
         self._round_number = round_number
         self._has_stepped = False
         self._rate_factor = 0.0
@@ -242,7 +259,9 @@ class FleetStatistics:
         np.copyto(self._end, statistics, where=is_finite)
         np.copyto(self._start, statistics, where=is_start)
         # Offsets that followed later steps would undo the normalization, and a deep network would diverge.
-        np.copyto(self._anchors, self._measure_offsets(), where=is_first & self._is_calibrating & ~self._is_sparse)
+        np.copyto(
+            self._anchors, self._measure_offsets(self._start), where=is_first & self._is_calibrating & ~self._is_sparse
+        )
         np.copyto(self._offsets, self._anchors, where=self._is_calibrating)
         if is_start.any():
             reference = np.where(self._is_initial, self._start, self._committed)
@@ -275,32 +294,86 @@ class FleetStatistics:
         A layer whose buffers come from very different data then starts like one that has never trained, since its
         committed function would make training diverge.
         """
-        with np.errstate(over="ignore", divide="ignore"):
-            log_sizes = np.log(self._offsets[0] ** 2 + np.exp(2 * self._offsets[1])) / 2
-        tolerance = 1 if self._round_number == 1 else LATER_ROUND_TOLERANCE
-        is_too_large = self._average_by_layer(log_sizes) > math.log(MAX_OUTPUT_SIZE * tolerance)
-        is_too_small = self._average_by_layer(self._offsets[1]) < math.log(MIN_OUTPUT_DEVIATION / tolerance)
         has_overflowed = self._average_by_layer((batch_counts > 0) & ~self._get_is_measured()) > 0
-        is_unfit = self._is_calibrating & (is_too_large | is_too_small | has_overflowed)
-        is_first_layer = self._layer_indices == 0
-        if is_unfit[0] or (self._is_calibrating[0] and self._has_other_input_range(is_first_layer)):
+        is_unfit = self._find_unfit_layers(self._offsets, self._is_calibrating) | self._is_calibrating & has_overflowed
+        is_judged = self._is_calibrating & self._is_pretrained & self._get_is_measured() & self._has_stepped
+        is_first_layer = self._layer_indices == next(iter(self.call_order), 0)
+        if is_unfit[is_first_layer].any() or self._find_other_input_range(self._offsets, is_judged).any():
             is_unfit = is_first_layer  # The later layers may fit once the first one does.
+        else:
+            is_unfit |= self._find_reinitialized_layers(self._offsets, is_judged)
         self._is_unfit |= is_unfit
         if is_unfit.any():
             self._peak_own_means[:] = self._peak_committed_means[:] = 0
             self._has_centered_inputs = True
         return bool(is_unfit.any())
 
-    def _has_other_input_range(self, is_first_layer: NDArray[np.bool_]) -> bool:
-        """Returns whether round 0's buffers are for other inputs. Unless most workers agree, the median keeps them."""
-        if self._round_number != 1 or not self._has_stepped:
-            return False
-        means, log_deviations = self._offsets[:, is_first_layer]
-        log_size = np.log(np.mean(means**2 + np.exp(2 * log_deviations))) / 2
+    def defer_uncalled_layers(self) -> None:
+        """Call once no step can be undone. Pretrained layers that have not run then start as plain BatchNorm."""
+        self.is_deferred = self._is_pretrained & self._is_calibrating & ~self._get_is_measured() & ~self._was_deferred
+
+    def judge_deferred_layers(self, averages: Doubles, batch_counts: Doubles) -> NDArray[np.bool_]:
+        """Call before `record`. Returns the channels of the deferred layers that have run, and whose buffers fit.
+
+        They must be measured again, on the committed function. The others go on like layers that have never trained.
+        """
+        totals = np.where(batch_counts > 0, 1 - (1 - self.averaging_rate) ** batch_counts, np.nan)
+        offsets = self._measure_offsets(self._encode(averages / totals)) * ~self._is_sparse
+        is_judged = self.is_deferred & (self._average_by_layer(~np.isfinite(offsets[0] + offsets[1])) == 0)
+        offsets[:, ~is_judged] = 0
+        is_unfit = self._find_unfit_layers(offsets, is_judged) | self._find_other_input_range(offsets, is_judged)
+        offsets[:, is_unfit] = 0
+        is_unfit |= self._find_reinitialized_layers(offsets, is_judged)
+        self._is_unfit |= is_unfit
+        self._is_initial |= is_unfit
+        self._is_calibrating &= ~is_unfit
+        self._was_deferred |= is_judged
+        self.is_deferred &= ~is_judged
+        is_fit: NDArray[np.bool_] = is_judged & ~is_unfit
+        return is_fit
+
+    def _find_unfit_layers(self, offsets: Doubles, is_judged: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Returns the channels of the layers whose output is far from normalized."""
+        with np.errstate(over="ignore", divide="ignore"):
+            log_sizes = np.log(offsets[0] ** 2 + np.exp(2 * offsets[1])) / 2
+        tolerances = np.where(self._is_pretrained, 1, LATER_ROUND_TOLERANCE)
+        is_too_large = self._average_by_layer(log_sizes) > np.log(MAX_OUTPUT_SIZE * tolerances)
+        is_too_small = self._average_by_layer(offsets[1]) < np.log(MIN_OUTPUT_DEVIATION / tolerances)
+        is_unfit: NDArray[np.bool_] = is_judged & (is_too_large | is_too_small)
+        return is_unfit
+
+    def _find_other_input_range(self, offsets: Doubles, is_judged: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Returns the first layer's channels if round 0's buffers are for other inputs.
+
+        Unless most workers agree, the median keeps those buffers.
+        """
+        index = next(iter(self.call_order), 0)
+        is_first_layer: NDArray[np.bool_] = is_judged & (self._layer_indices == index)
+        if not is_first_layer.any() or self._count_skipped_layers() > 0:
+            return np.zeros_like(is_judged)
+        means, log_deviations = offsets[:, is_first_layer]
+        with np.errstate(over="ignore", divide="ignore"):
+            log_size = np.log(np.mean(means**2 + np.exp(2 * log_deviations))) / 2
         is_scaled = abs(np.mean(log_deviations)) > math.log(MAX_INPUT_DEVIATION_FACTOR)
         is_shifted = np.mean(means**2) > MAX_INPUT_MEAN**2
         has_other_size = abs(log_size) > math.log(MAX_INPUT_SIZE_FACTOR)
-        return bool(has_other_size or (self._is_convolutional and (is_scaled or is_shifted)))
+        return is_first_layer & bool(has_other_size or (self.is_convolutional[index] and (is_scaled or is_shifted)))
+
+    def _find_reinitialized_layers(self, offsets: Doubles, is_judged: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Returns the channels from the first layer on whose deviation falls abruptly. Skew grows with the depth."""
+        offset_size = SKIPPED_LAYERS_OFFSET * self._count_skipped_layers() / len(self.is_convolutional)
+        for position, index in enumerate(self.call_order):
+            layer_offsets = offsets[:, is_judged & (self._layer_indices == index)]
+            if layer_offsets.size == 0:
+                continue
+            if self.is_convolutional[index] and -layer_offsets[1].mean() > MAX_DEVIATION_DROP + 2 * offset_size:
+                return is_judged & np.isin(self._layer_indices, self.call_order[position:])
+            offset_size = max(offset_size, math.sqrt(np.square(layer_offsets).sum(axis=0).mean()))
+        return np.zeros_like(is_judged)
+
+    def _count_skipped_layers(self) -> int:
+        """Counts the frozen or unused layers that are registered before the first one that has run."""
+        return len(set(range(next(iter(self.call_order), 0))) - set(self.call_order))
 
     def estimate_buffers(self) -> Doubles:
         """Returns the buffers that fit the local model; NaN for a layer that has not trained in this round."""
@@ -313,7 +386,7 @@ class FleetStatistics:
         changes = np.nan_to_num((self._end[0] - self._previous_end[0]) * np.exp(-self._committed[1]))
         gains = ~self._is_sparse / (1 + self._get_is_off_center() * self._average_by_layer(changes**2))
         self._offsets += (
-            OFFSET_RATE * gains * np.nan_to_num(self._measure_offsets() - self._offsets) * self._has_offsets
+            OFFSET_RATE * gains * np.nan_to_num(self._measure_offsets(self._start) - self._offsets) * self._has_offsets
         )
         self._has_offsets |= self._get_is_measured()
         self._is_unfit[:] = False
@@ -353,7 +426,7 @@ class FleetStatistics:
         is_off_center = self._get_is_off_center() & (not self.has_single_class)
         weights[self._is_initial | is_off_center | (self._round_number < self._fallback_end)] = 1
         weights[self._is_calibrating & ~self._get_is_measured()] = 0
-        weights[self._is_sparse] = 1
+        weights[self._is_sparse | self.is_deferred] = 1
         return weights
 
     def _get_step_fractions(self) -> Doubles:
@@ -390,8 +463,8 @@ class FleetStatistics:
         """Returns the root mean square of each layer's mean offsets."""
         return np.sqrt(self._average_by_layer(self._offsets[0] ** 2))
 
-    def _measure_offsets(self) -> Doubles:
-        means, log_deviations = self._start - self._committed
+    def _measure_offsets(self, statistics: Doubles) -> Doubles:
+        means, log_deviations = statistics - self._committed
         return np.stack([means * np.exp(-self._committed[1]), log_deviations])
 
     def _get_is_measured(self) -> NDArray[np.bool_]:

@@ -9,7 +9,7 @@ import torch
 from numpy.typing import ArrayLike, NDArray
 from torch import Tensor, nn
 
-from pullpush.algorithm.fleet_statistics import FleetStatistics
+from pullpush.algorithm.fleet_statistics import MIN_WINDOW_VALUE_COUNT, FleetStatistics
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
 from pullpush.worker.torch.normalizer import Normalizer
@@ -28,10 +28,8 @@ class FleetBatchNorm:
         self._layers: list[Any] = list(filter(is_batch_norm, model.modules()))
         self._channel_counts = [len(layer.running_mean) for layer in self._layers]
         epsilons = [layer.eps for layer in self._layers]
-        is_convolutional = next((weight.dim() > 2 for weight in model.parameters() if weight.dim() > 1), False)
-        self.statistics = FleetStatistics(
-            self._channel_counts, epsilons, local_steps, is_convolutional=is_convolutional
-        )
+        self._has_convolution = any(weight.dim() > 2 for weight in model.parameters())
+        self.statistics = FleetStatistics(self._channel_counts, epsilons, local_steps)
         modules = (
             module
             for module in model.modules()
@@ -46,6 +44,8 @@ class FleetBatchNorm:
         self._recorded_step_count = 0
         self._next_step_count = 0
         self._calibration_step_count = 0
+        self._remeasured_indices: set[int] = set()
+        self._deferred_indices: list[int] = []
         self._detectors: dict[Normalizer, SingleClassDetector] = {}
         self._round_number = 0
         self._observed_round_number: int | None = None
@@ -62,7 +62,7 @@ class FleetBatchNorm:
         if list(map(id, means)) != list(map(id, self._redirected_means)):
             self._redirect_layers(means)
         for normalizer in self._normalizers:
-            torch._foreach_zero_([normalizer.mean, normalizer.variance, normalizer.batch_count])
+            normalizer.reset_averages()
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
         if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
             self.statistics.step_factors = self._compute_step_factors(self._optimizer)
@@ -72,6 +72,7 @@ class FleetBatchNorm:
         self._detect_single_class()
         self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
         self._calibration_step_count = self.statistics.calibration_step_count
+        self._remeasured_indices.clear()
         self._prepare_steps(0)
 
     @property
@@ -103,7 +104,7 @@ class FleetBatchNorm:
 
         It keeps the buffers close to the local model, for the caller's validation.
         """
-        if step_count < self._next_step_count:
+        if step_count < self._next_step_count and not self._has_unfrozen_layer():
             return False
         has_calibrated = self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0
         if self._has_other_data_channels():
@@ -153,6 +154,14 @@ class FleetBatchNorm:
                 if isinstance(bias := getattr(layer, "bias", None), Tensor) and bias.requires_grad:
                     self._detectors[normalizer] = SingleClassDetector(bias)
 
+    def _has_unfrozen_layer(self) -> bool:
+        """Returns whether a pretrained layer has begun to train, and has seen enough values to be measured."""
+        normalizers = [self._normalizers[index] for index in self._deferred_indices if self._layers[index].training]
+        if not normalizers:
+            return False
+        counts = _gather([[normalizer.batch_count[:1], normalizer.value_count[:1]] for normalizer in normalizers])
+        return bool(counts[0].any() and counts.prod(axis=0)[counts[0] > 0].min() >= MIN_WINDOW_VALUE_COUNT)
+
     def _find_data_channels(self) -> NDArray[np.bool_]:
         is_data: NDArray[np.bool_] = _gather([[normalizer.is_hidden] for normalizer in self._normalizers])[0] == 0
         return is_data
@@ -191,9 +200,12 @@ class FleetBatchNorm:
         self._redirected_means = means
         self._normalizers = []
         handlers = {}
+        call_counts: dict[torch.device, Tensor] = {}
         for layer, mean in zip(self._layers, means, strict=True):
             is_input_candidate = self._has_input_candidate and not self._normalizers
-            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate, is_input_candidate)
+            first_index = torch.full((1,), float(len(call_counts) * len(means)), device=mean.device)
+            call_count = call_counts.setdefault(mean.device, first_index.float())
+            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate, call_count, is_input_candidate)
             self._normalizers.append(normalizer)
             handlers[layer] = normalizer.normalize
         self._redirection.enter_context(redirect_calls(self._model, handlers))
@@ -208,12 +220,36 @@ class FleetBatchNorm:
             [[normalizer.mean, normalizer.variance, normalizer.batch_count] for normalizer in self._normalizers]
         )
         batch_counts: Doubles = values[2]
+        has_deferred_calls = batch_counts[self.statistics.is_deferred].any()
+        if self._recorded_step_count == 0 or has_deferred_calls:
+            self._record_calls()
+        if has_deferred_calls:
+            is_fit = self.statistics.judge_deferred_layers(values[:2], batch_counts)
+            values[:, is_fit] = 0
+            self._remeasured_indices = set(self._list_layer_indices(is_fit))
+            for index in self._remeasured_indices:
+                self._normalizers[index].reset_averages()
         self.statistics.record(step_count, values[:2], batch_counts)
         return batch_counts
+
+    def _record_calls(self) -> None:
+        indices, value_counts, sample_counts = _gather(
+            [[part.call_index[:1], part.value_count[:1], part.sample_count[:1]] for part in self._normalizers]
+        )
+        self.statistics.call_order = np.argsort(indices)[: np.isfinite(indices).sum()].tolist()
+        self.statistics.is_convolutional = self._has_convolution & (value_counts > sample_counts)
+
+    def _list_layer_indices(self, channel_mask: NDArray[np.bool_]) -> list[int]:
+        indices: list[int] = np.flatnonzero(channel_mask[np.cumsum(self._channel_counts) - 1]).tolist()
+        return indices
 
     def _prepare_steps(self, step_count: int) -> None:
         self._recorded_step_count = step_count
         self._next_step_count = self.statistics.get_next_step_count(step_count)
+        if not self.is_calibrating:
+            self.statistics.defer_uncalled_layers()
+        self._deferred_indices = [*self._list_layer_indices(self.statistics.is_deferred), *self._remeasured_indices]
+        self._remeasured_indices.clear()
         self._load_coefficients()
 
     def _load_coefficients(self) -> None:

@@ -16,7 +16,12 @@ class Normalizer:
     """
 
     def __init__(
-        self, running_mean: Tensor, epsilon: float, averaging_rate: float, is_input_candidate: bool = False
+        self,
+        running_mean: Tensor,
+        epsilon: float,
+        averaging_rate: float,
+        call_count: Tensor,
+        is_input_candidate: bool = False,
     ) -> None:
         self.epsilon = epsilon
         self.averaging_rate = averaging_rate
@@ -30,8 +35,16 @@ class Normalizer:
         """The samples in the largest batch so far."""
         self.is_hidden = self._zeros + (not is_input_candidate)
         """1 for a channel that an earlier layer has computed, and 0 for one of the data."""
+        self.call_index = self._zeros + torch.inf
+        """The value of `call_count`, which the layers on a device share, at this layer's first call."""
+        self._call_count = call_count
+        self._has_call_index = False
         self._is_input_candidate = is_input_candidate
         self._has_read_graph = False
+
+    def reset_averages(self) -> None:
+        """Discards the batches so far."""
+        torch._foreach_zero_([self.mean, self.variance, self.batch_count])
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
@@ -39,6 +52,7 @@ class Normalizer:
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
         self.sample_count.clamp_(min=inputs.shape[0])
+        self._record_call_index()
         if self._is_input_candidate and inputs.requires_grad:
             self._record_hidden_channels(inputs)
         # A compiler fuses the plain form, which also has the error message for a batch of one value.
@@ -47,6 +61,13 @@ class Normalizer:
             return self._normalize_plainly(inputs, gain, bias)
         apply: Callable[..., Tensor] = _Normalization.apply
         return apply(inputs, gain, bias, self)
+
+    def _record_call_index(self) -> None:
+        if not torch.compiler.is_compiling():
+            if self._has_call_index:
+                return
+            self._has_call_index = True
+        self.call_index.clamp_(max=self._call_count.add_(1))
 
     def _record_hidden_channels(self, inputs: Tensor) -> None:
         if not torch.compiler.is_compiling():  # A changed attribute would cause a second compilation.
