@@ -368,3 +368,14 @@ def test_pending_export_does_not_replace_the_next_run_once_its_deadline_has_pass
     config = Config.load(directory / "cluster.toml")
     replace(config.document, run=replace(config.run, finish_by=datetime(2020, 1, 1, tzinfo=UTC))).save(config.path)
     assert select_default_directory("run", record.options, "1h").name == f"{directory.name}-2"
+
+
+def test_template_for_new_server_hosts_gives_a_run_without_former_hosts(tmp_path, init_options):
+    """HANG-141"""
+    first, second = tmp_path / "first" / "cluster.toml", tmp_path / "second" / "cluster.toml"
+    run_command("init", first, *init_options)
+    run_command("init", second, "--template", first, "--servers", "a=new-host", *init_options[-2:])
+    config = Config.load(second)
+    assert {server.host for server in config.servers.values()} == {"new-host"}
+    assert (config.run.rounds, config.document.workers) == (3, Config.load(first).document.workers)
+    assert not list(second.parent.rglob("former-hosts.json"))

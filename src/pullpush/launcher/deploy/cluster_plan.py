@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import Rule
-from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSettings, WorkerGroup
+from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, Name, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
@@ -114,9 +114,14 @@ class ClusterPlan:
         return replace(document, run=run, algorithm=algorithm)
 
     def _load_template(self, template: Path) -> ClusterFile:
-        if self.servers or self.workers or self.workers_per_host or self.first_port:
-            raise ConfigError("--template gives the hosts and ports; to change them, edit the new file and run `init`")
+        if self.workers or self.workers_per_host or (self.first_port and not self.servers):
+            raise ConfigError(
+                "--template gives the hosts and ports, except those of --servers; to change them, edit the new file "
+                "and run `init`"
+            )
         document = Config.load(template).document
+        if self.servers:
+            document = replace(document, servers=self._plan_servers(self.servers))
         revoked = tuple(sorted(set().union(*map(_read_template_revocations, _list_link_paths(template)))))
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if (value := Path(getattr(document.run, field))).is_absolute() or ".." in value.parts:
@@ -129,15 +134,18 @@ class ClusterPlan:
             print(f"{template}: these revoked workers get no certificate: {indices}", file=sys.stderr)
         return replace(document, run=replace(document.run, revoked_workers=revoked or None))
 
+    def _plan_servers(self, host_lists: Sequence[str]) -> tuple[ServerSpec, ...]:
+        site_hosts = _parse_host_lists("--servers", host_lists)
+        ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
+        use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
+        return plan_servers(site_hosts, use_etcd, lambda host: next(ports[host]))
+
     def _plan_hosts(self, path: Path) -> ClusterFile:
         if not (self.servers and self.workers and self.rounds):
             raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds, or --template")
-        site_hosts = _parse_host_lists("--servers", self.servers)
-        ports: dict[str, Iterator[int]] = defaultdict(lambda: itertools.count(self.first_port or DEFAULT_FIRST_PORT))
-        use_etcd = len({host for hosts in site_hosts.values() for host in hosts}) > 1
         return ClusterFile(
             run=RunSettings(rounds=self.rounds),
-            servers=plan_servers(site_hosts, use_etcd, lambda host: next(ports[host])),
+            servers=self._plan_servers(self.servers),
             workers=tuple(
                 WorkerGroup(host=host, site=site, count=self.workers_per_host or 1)
                 for site, hosts in _parse_host_lists("--workers", self.workers).items()
