@@ -263,6 +263,7 @@ class ClusterProcesses:
         self.kill(*names)
         for name in set(names) & set(self.get_names("replica")):
             drop_unsynced_writes(self.config.get_data_directory(name))
+            self.processes[name].clear_volatile_state()
 
     def remove_disk(self, name):
         self.kill(name)

@@ -65,6 +65,10 @@ class ForkedProcess:
         self._process = _CONTEXT.Process(target=_run_process, args=arguments, daemon=True)
         self._process.start()
 
+    def clear_volatile_state(self):
+        """Does what a restart of the launcher does. Kill the process first."""
+        os.truncate(self._memory_file_path, 0)
+
     def send_signal(self, number):
         if self.is_running:
             os.kill(self.pid, number)

@@ -57,6 +57,8 @@ def lose_disks(cluster, disk, *names):
             cluster.restore_disk(name)
         else:
             cluster.remove_disk(name)
+        if name.startswith("replica") and name.replace("replica", "etcd") in names:  # Its whole host is lost.
+            cluster.processes[name].clear_volatile_state()
 
 
 def lose_most_hosts(disk, cluster, generator):
