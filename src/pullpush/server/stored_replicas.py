@@ -38,9 +38,9 @@ def describe_former_hosts(hosts: tuple[str, ...]) -> str:
     """Returns why empty replicas wait because of one entry of `read_former_hosts`."""
     return (
         f"{FORMER_HOSTS_PROBLEM} {', '.join(hosts) or 'the hosts of an earlier cluster file'}, so empty replicas "
-        "wait; copy the data directories from there, or list the replicas there again. If the run never started, "
-        "delete the operator's credentials and bundles directories and run `pullpush init` again, or, if its servers "
-        "are already up, use `pullpush resume --round 0`"
+        "wait; stop their servers and copy the data directories from there, or list the replicas there again. If the "
+        "run never started, delete the operator's credentials and bundles directories and run `pullpush init` again, "
+        "or, if its servers are already up, use `pullpush resume --round 0`"
     )
 
 
@@ -58,8 +58,8 @@ def check_copied_directories(config: Config, view: ReplicaView) -> None:
     is_resumed = view.resumption.supersedes(head.generation)
     if not is_resumed and revision < (config.run.revision or 0) and read_former_hosts(config):
         raise UnavailableError(
-            f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; copy the directories of "
-            f"{', '.join(empty_names)} from there too, or, {view.describe_remedy()}"
+            f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; stop the servers and copy the "
+            f"directories of {', '.join(empty_names)} from there too, or, {view.describe_remedy()}"
         )
 
 
