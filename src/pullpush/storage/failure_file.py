@@ -1,6 +1,7 @@
 """Why `demo`, `run` or `wait` failed: a file beside the cluster file, since the servers do not store that."""
 
 import contextlib
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -52,3 +53,16 @@ def _parse_failure_file(directory: Path) -> tuple[str | None, int | None]:
 def remove_failure_file(directory: Path) -> None:
     """Tells the run's readers that it has resumed."""
     (directory / FAILURE_FILE_NAME).unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def remove_failure_file_provisionally(directory: Path) -> Iterator[None]:
+    """Removes the file, and restores it if the block raises."""
+    reason, last_round = _parse_failure_file(directory)
+    remove_failure_file(directory)
+    try:
+        yield
+    except BaseException:
+        if reason:
+            write_failure_file(directory, reason, last_round)
+        raise

@@ -30,6 +30,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
     active_until: float | None = None
     """An upper bound on the time when workers last ran. A running launcher extends it, since it may be killed."""
+    failure: tuple[str, int] | None = None
+    """The cause in the last failure.txt that a launch removed, and the last round at that time."""
 
     @classmethod
     def load(cls, directory: Path) -> "LaunchRecord | None":

@@ -27,7 +27,13 @@ from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, find_newest_record
-from pullpush.storage.failure_file import FAILURE_FILE_NAME, OVERDUE_REASON, read_failure_file, remove_failure_file
+from pullpush.storage.failure_file import (
+    FAILURE_FILE_NAME,
+    OVERDUE_REASON,
+    read_failure_file,
+    remove_failure_file,
+    remove_failure_file_provisionally,
+)
 
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
@@ -43,8 +49,6 @@ class LocalRun:
         self.cluster = cluster
         self.config = cluster.config
         self._record = record
-        self._earlier_failure = read_failure_file(self.config)
-        self._first_round = _find_last_round(self.config)
 
     @classmethod
     @contextlib.contextmanager
@@ -64,9 +68,10 @@ class LocalRun:
                 if config.resolve_path(config.run.data_directory).exists():
                     record.check_options(directory, options.fixed_options)
                     with LocalCluster.resume(update_config(config, options, record)) as cluster:
-                        record = replace(record, finish_by=options.finish_by)
+                        record = replace(record, finish_by=options.finish_by, failure=_find_failure(config, record))
                         record.save(directory)
-                        _check_inputs(cluster.config, record, write_initial_model)
+                        with remove_failure_file_provisionally(directory):  # The check can take minutes.
+                            _check_inputs(cluster.config, record, write_initial_model)
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
@@ -185,9 +190,10 @@ class LocalRun:
 
     def _check_earlier_failure(self, head: Record) -> None:
         """Raises RunFailedError if `finish_by` passed before a failed run committed again."""
-        has_resumed = head.commit.is_final or head.round > max(self._first_round, 0)
-        if self._earlier_failure not in (None, OVERDUE_REASON) and not has_resumed:
-            raise RunFailedError(f"the run failed: {self._earlier_failure}\nGive a later --finish-by to resume it")
+        if self._record.failure and not head.commit.is_final:
+            reason, last_round = self._record.failure
+            if head.round <= last_round:
+                raise RunFailedError(f"the run failed: {reason}\nGive a later --finish-by to resume it")
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
@@ -220,6 +226,14 @@ class LocalRun:
                 )
 
 
+def _find_failure(config: Config, record: LaunchRecord) -> tuple[str, int] | None:
+    """Returns the cause and the last round of a failure that no round has followed."""
+    last_round = max(_find_last_round(config), 0)
+    if (reason := read_failure_file(config)) and reason != OVERDUE_REASON:
+        return reason, last_round
+    return record.failure if record.failure and record.failure[1] >= last_round else None
+
+
 def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: ModelWriter) -> None:
     """Raises ConfigError if resuming would ignore a changed input. Restarts a run that has not trained instead."""
     changed_paths = record.list_changed_inputs()
@@ -231,7 +245,7 @@ def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: Mod
     if not is_script_model or not config.initial_model_path.exists() or has_stored_final_round(config):
         return
     # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
-    has_failed = read_failure_file(config) not in (None, OVERDUE_REASON)
+    has_failed = record.failure is not None
     if _find_last_round(config) > 0:
         InitialModelCheck(config, write_initial_model, is_edited=bool(changed_paths)).check_values(record)
     elif changed_paths or has_failed or InitialModelCheck(config, write_initial_model, is_edited=False).has_changes():
