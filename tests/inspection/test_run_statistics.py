@@ -182,3 +182,16 @@ def test_site_of_at_most_f_faulty_workers_does_not_degrade_the_run(site_size, re
     statistics = create_statistics(rounds, sites, dict.fromkeys(range(site_size), reason))
     statistics.records[0].manifest.settings["algorithm.byzantine_fraction"] = 0.1
     assert summarize_statistics(statistics)[field] == ["site b was absent from 4 of 4 rounds"]
+
+
+@pytest.mark.parametrize(
+    ("last_workers", "revoked", "field"), [([0], (), "degradations"), ([0, 1], (), "warnings"), ([0], (1,), "warnings")]
+)
+def test_site_that_is_added_late_and_never_delivers_degrades_the_run(last_workers, revoked, field):
+    """WRONG-123"""
+    statistics = create_statistics([{0: (1, 1)}] * 5 + [dict.fromkeys(last_workers, (1, 1))], list("ab"))
+    for index, record in enumerate(statistics.records):
+        site_runs = (("a", 1), ("b", 1)) if index > 4 else (("a", 1),)
+        membership = Membership(site_runs=site_runs, quorum=1, replicas=("replica-0",))
+        statistics.records[index] = replace(record, membership=membership, revoked=revoked if index == 6 else ())
+    assert any("site b was absent" in message for message in summarize_statistics(statistics)[field])

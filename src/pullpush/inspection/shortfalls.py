@@ -33,6 +33,14 @@ def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> 
     return faulty_sites if sum(site in faulty_sites for site in sites) <= byzantine_count else set()
 
 
+def _find_sites_without_contributions(statistics: RunStatistics) -> set[str]:
+    """Returns the sites that still have unrevoked workers, and are in no round's sealed set."""
+    sites = statistics.worker_sites
+    revoked = set(statistics.records[-1].revoked)
+    sealed_sites = {sites[member.worker] for record in statistics.rounds for member in record.sealed}
+    return {site for index, site in enumerate(sites) if index not in revoked} - sealed_sites
+
+
 def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
     """Returns the skipped rounds, the shortened rounds, the absent sites and the workers left out at the end."""
     manifest = statistics.records[0].manifest
@@ -65,9 +73,10 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
             )
             shortfalls.append(Shortfall(message, is_severe=not member_sites.issuperset(added_sites)))
     faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))
+    missing_sites = _find_sites_without_contributions(statistics)
     for site, absent_count in statistics.absent_round_counts.items():
         if absent_count:
             message = f"site {site} was absent from {absent_count} of {round_count} rounds"
-            is_severe = absent_count > _MAX_MISSING_FRACTION * round_count and site not in faulty_sites
-            shortfalls.append(Shortfall(message, is_severe))
+            is_severe = absent_count > _MAX_MISSING_FRACTION * round_count or site in missing_sites
+            shortfalls.append(Shortfall(message, is_severe and site not in faulty_sites))
     return shortfalls + list(map(Shortfall, describe_left_out_workers(statistics.find_left_out_workers())))
