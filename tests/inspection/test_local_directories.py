@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import threading
 import time
 
 import numpy as np
@@ -15,8 +16,9 @@ from pullpush.inspection.server_health import ServerHealth
 from pullpush.launcher.deploy.revocations import find_revoked_workers
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.storage.model_state import ModelState
 from pullpush.storage.replica_source import ReplicaSource
-from tests.cli.commands import run_pullpush
+from tests.cli.commands import run_pullpush, wait_until
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.histories import truncate_history
 
@@ -165,3 +167,55 @@ def test_export_refuses_the_head_of_an_interrupted_archive_without_an_index(arch
     with pytest.raises(IntegrityError, match="incomplete"):
         run_command("export", archive, "--output", tmp_path / "model.safetensors")
     assert read_json("export", archive, "--output", tmp_path / "model.safetensors", "--round", 4)["round"] == 4
+
+
+def test_backup_is_verified_only_as_far_as_a_majority_of_its_replicas_reach(cluster, tmp_path):
+    """WRONG-121"""
+    wait_until(lambda: len(list(tmp_path.glob("run/data/*/rounds/00000005.record"))) == 3)
+    backup = shutil.copytree(tmp_path / "run", tmp_path / "backup", ignore=shutil.ignore_patterns("data"))
+    for name in ("replica-0", "replica-1"):  # An archive has the layout of a replica's directory.
+        run_command("archive", tmp_path / "run", backup / "data" / name)
+    assert read_json("verify", backup)["round"] == 5
+    truncate_history(backup / "data" / "replica-1", 3)
+    assert read_json("verify", backup)["round"] == 3
+    shutil.rmtree(backup / "data" / "replica-1")
+    with pytest.raises(IntegrityError, match="minority of the replicas"):
+        run_command("verify", backup)
+
+
+def test_thread_of_an_interrupted_get_model_does_not_change_a_later_model(archive, monkeypatch):
+    """WRONG-172: the thread continues between the next call's hash check and its copy of the tensors."""
+    apply_aggregate, get_tensors = ModelState.apply_aggregate, ModelState.get_tensors
+    is_interrupted, may_continue, has_finished = threading.Event(), threading.Event(), threading.Event()
+
+    def interrupt_once(*_):
+        if not is_interrupted.is_set():
+            is_interrupted.set()
+            raise KeyboardInterrupt
+
+    def interrupt_and_apply(*arguments):
+        monkeypatch.setattr(ModelState, "apply_aggregate", apply_aggregate)
+        while not is_interrupted.wait(0.2):
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR2)
+        may_continue.wait(30)
+        apply_aggregate(*arguments)
+        has_finished.set()
+
+    def get_tensors_after_thread(state):
+        if threading.current_thread() is threading.main_thread():
+            may_continue.set()
+            assert has_finished.wait(30)
+        return get_tensors(state)
+
+    with pullpush.Client(archive) as client:
+        expected = client.get_model(3)
+    monkeypatch.setattr(ModelState, "apply_aggregate", interrupt_and_apply)
+    monkeypatch.setattr(ModelState, "get_tensors", get_tensors_after_thread)
+    previous_handler = signal.signal(signal.SIGUSR2, interrupt_once)
+    try:
+        with pullpush.Client(archive) as client:
+            with pytest.raises(KeyboardInterrupt):
+                client.get_model(3)
+            np.testing.assert_equal(client.get_model(3), expected)
+    finally:
+        signal.signal(signal.SIGUSR2, previous_handler)

@@ -8,7 +8,12 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
-from pullpush.client.local_copy import find_external_source, list_local_stores, select_stored_records
+from pullpush.client.local_copy import (
+    find_external_source,
+    find_last_majority_round,
+    list_local_stores,
+    select_stored_records,
+)
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
@@ -134,6 +139,8 @@ class Client:
         records = self._reader.get_committed_records()
         if stores := list_local_stores(self._reader):
             records = select_stored_records(stores, records)
+            if self.config and self.config.is_single_host:
+                records = records[: find_last_majority_round(stores) + 1]
         yield from verify_rounds(self._reader.run_read, self._models.get_state().slicing, records, stores)
         if not self.config:
             check_unindexed_archive(self._reader.stores[0], records[-1])

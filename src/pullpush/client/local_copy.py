@@ -10,6 +10,7 @@ from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Record
 from pullpush.storage.data_origin import has_foreign_data
+from pullpush.storage.head import MinorityHeadError, read_newest_majority_record
 from pullpush.storage.store import Store
 
 LAUNCH_FILE_NAME = "launch.json"
@@ -49,3 +50,14 @@ def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) ->
             directories = ", ".join(str(store.directory) for store in stores)
             raise IntegrityError(f"the committed record of round {record.round} is missing or damaged in {directories}")
     return stored_records
+
+
+def find_last_majority_round(stores: Sequence[Store]) -> int:
+    """Returns the last round that a one-host run's `stores` yield without servers. Raises IntegrityError for none."""
+    try:
+        return read_newest_majority_record(stores)[0].round
+    except MinorityHeadError:
+        directories = ", ".join(str(store.directory) for store in stores if store.find_last_round() >= 0)
+        raise IntegrityError(
+            f"the copy is incomplete: rounds are stored only in {directories}, a minority of the replicas"
+        ) from None

@@ -32,17 +32,19 @@ class ModelLoader:
 
     def load_round(self, round_number: int | None) -> Record:
         """Sets the state to a round's model, by default the head's, and returns that round's record."""
+        from pullpush.storage.model_state import ModelState
+
         target_round = self._reader.resolve_round(round_number)
         (record,) = self._reader.get_records(target_round, target_round)
-        state = self.get_state()
+        slicing = self.get_state().slicing
 
         async def replay_to_target(source: Source) -> None:
             start_round = self._state_round
             self._state_round = None
-            if (
-                start_round is None
-                or not state.slicing.get_snapshot_round(target_round) - 1 <= start_round <= target_round
-            ):
+            if start_round is None:  # The thread of a cancelled replay may still be writing to the previous state.
+                self._state = ModelState(slicing)
+            state = self.get_state()
+            if start_round is None or not slicing.get_snapshot_round(target_round) - 1 <= start_round <= target_round:
                 start_round = await source.load_newest_snapshot(state, target_round)
             records = await self._reader.read_records(source, start_round, target_round)
             await source.replay_commits(state, [later.commit for later in records[1:]])
