@@ -13,6 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.inspection.metrics import RunCollector
 from pullpush.inspection.run_files import RunFiles
 from tests.cli.commands import wait_until
+from tests.inspection.test_local_directories import create_stopped_run
 
 
 @pytest.mark.parametrize("name", ["current", "run/credentials/operator-default.pem"])
@@ -71,3 +72,27 @@ def test_exporter_does_not_report_a_missing_archive_as_archived(archive, tmp_pat
         collector.refresh()
         collector._client.close()
     assert collector.registry.get_sample_value("pullpush_round")
+
+
+def test_exporter_of_a_stopped_run_outlives_a_damaged_record(archive, tmp_path):
+    """HANG-182"""
+    run = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    with Client(run / "cluster.toml") as client:
+        collector = RunCollector(client, RunFiles.locate(run))
+        for path in run.glob("data/*/rounds/00000005.record"):
+            path.write_bytes(b"damaged")
+        collector.refresh()
+        collector._client.close()
+    assert collector.registry.get_sample_value("pullpush_state", {"state": "no-leader"}) == 1
+    assert collector.registry.get_sample_value("pullpush_round") is None
+
+
+def test_left_out_workers_are_omitted_while_no_round_is_readable(archive, tmp_path):
+    """WRONG-174"""
+    run = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    with Client(run / "cluster.toml", timeout_seconds=0) as client:
+        collector = RunCollector(client, RunFiles.locate(run))
+        assert collector.registry.get_sample_value("pullpush_left_out_workers", {"site": "a"}) is not None
+        shutil.rmtree(run / "data")
+        collector.refresh()
+    assert collector.registry.get_sample_value("pullpush_left_out_workers", {"site": "a"}) is None

@@ -43,8 +43,6 @@ class RunCollector(Collector):
             self._problem = None
         except (ConfigError, OSError, IntegrityError) as error:
             # Files are absent between two runs, during a renewal, and while an archive is extended.
-            if isinstance(error, IntegrityError) and not self._files.is_archive:
-                raise
             if str(error) != self._problem:
                 print(f"Reporting no-leader until the run can be read: {error}", file=sys.stderr)
             self._problem = str(error)
@@ -64,6 +62,8 @@ class RunCollector(Collector):
     def _read_metrics(self) -> None:
         overview, recent = read_overview(self._client, self._files)
         families = list(_describe_overview(overview))
+        if recent:
+            families.append(_describe_left_out_workers(overview))
         if recent and recent.rounds:
             with contextlib.suppress(UnavailableError):
                 families += _describe_statistics(recent, self._client)
@@ -123,9 +123,6 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauge("last_commit_timestamp_seconds", "Unix time of the newest commit.", overview.committed_at)
     yield _create_gauge("accuracy", "Held-out accuracy of the newest evaluated model.", overview.accuracy)
     yield _create_gauges("workers", "Workers in the cluster file.", "site", overview.site_sizes)
-    left_out_counts = Counter(worker.site for worker in overview.left_out_workers)
-    left_out = {site: left_out_counts[site] for site in [*overview.site_sizes, *left_out_counts]}
-    yield _create_gauges("left_out_workers", "Workers with little or no weight in recent rounds.", "site", left_out)
     health = {name: 1 if replica.problem is None else 0 for name, replica in overview.replicas.items()}
     yield _create_gauges("replica_healthy", "1 if the replica answers and has no problem.", "server", health)
     free_bytes = {name: replica.free_bytes for name, replica in overview.replicas.items()}
@@ -140,6 +137,12 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
         yield _create_gauge("revoked_workers", "Workers that the operator has revoked.", len(leader.revoked))
         connected = dict.fromkeys(overview.site_sizes, 0) | leader.connected_workers
         yield _create_gauges("connected_workers", "Workers connected to the leader.", "site", connected)
+
+
+def _describe_left_out_workers(overview: Overview) -> Metric:
+    left_out_counts = Counter(worker.site for worker in overview.left_out_workers)
+    left_out = {site: left_out_counts[site] for site in [*overview.site_sizes, *left_out_counts]}
+    return _create_gauges("left_out_workers", "Workers with little or no weight in recent rounds.", "site", left_out)
 
 
 def _describe_statistics(recent: RunStatistics, client: Client) -> Iterator[Metric]:

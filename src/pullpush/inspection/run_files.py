@@ -47,11 +47,6 @@ class RunFiles:
         return cls(cluster_file, cluster_file)
 
     @property
-    def is_archive(self) -> bool:
-        """Whether the run is read from a directory, not from its servers."""
-        return self.source != self.cluster_file
-
-    @property
     def evaluations_file(self) -> Path:
         """The evaluator's output, beside the cluster file."""
         return self.cluster_file.with_name(EVALUATIONS_FILE_NAME)
