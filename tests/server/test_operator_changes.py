@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import pullpush
 from harness.clusters import start_array_cluster
@@ -84,3 +85,34 @@ def test_verify_reports_damage_on_every_live_replica(cluster, tmp_path):
         with pytest.raises(UnavailableError) as raised:
             list(client.verify())
         assert not isinstance(raised.value, IntegrityError)
+
+
+@pytest.mark.parametrize("site", ["a", "z"])
+def test_running_worker_contributes_after_its_site_has_changed(tmp_path, site):
+    """HANG-180"""
+
+    def train_until_site_changes():
+        while dict(client.get_head().membership.site_runs).get("b"):
+            worker.begin_round()
+            assert worker.finish_round(1, 1.0).is_included
+
+    run = RunSettings(rounds=1_000_000, local_steps=1, quorum=1, deadline_seconds=0.5)
+    with (
+        ThreadPoolExecutor(1) as executor,
+        start_array_cluster(tmp_path, TENSORS, run, worker_count=2, site_count=2) as servers,
+        pullpush.Client(servers.config.path) as client,
+        pullpush.ArrayWorker(TENSORS, servers.config.path, index=1) as worker,
+    ):
+        first, second = servers.config.document.workers
+        replace(servers.config.document, workers=(first, replace(second, site=site))).save(servers.config.path)
+        executor.submit(train_until_site_changes).result(timeout=60)
+
+
+def test_check_counts_a_revocation_that_is_in_no_record(tmp_path):
+    """WRONG-171"""
+    run = RunSettings(rounds=5, quorum=2)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=3, site_count=3) as servers:
+        with pullpush.Client(servers.config.path) as client:
+            client.get_head()
+            client.revoke(2)
+        assert "1 workers for a quorum of 2" in run_pullpush("check", tmp_path, expected_code=1).stdout

@@ -55,6 +55,8 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """That of the open round's membership. A worker that knows another one asks `/join` for the shard sizes."""
     has_other_schedule: bool = False
     """Whether the receiving worker's `schedule_digest` was outvoted in round `head.round`."""
+    site: str | None = None
+    """The receiving worker's site in the open round's membership, which overrides that of its cluster file."""
 
 
 class JoinReply(Struct, frozen=True):

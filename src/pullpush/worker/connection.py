@@ -137,6 +137,7 @@ class Connection:
         if announcement.remaining_seconds is not None and name == sender:
             self.due_at = min(self.due_at, now + announcement.remaining_seconds)
         self.announcement = announcement
+        self.site = announcement.site or self.site
         self._leader_name = name
         if announcement.failure:
             self.error = RunFailedError(announcement.failure)

@@ -67,7 +67,8 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         heads = [status.head for status in health.replicas.values() if status.head]
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
-        findings = check_placement(config, head.revoked, head.membership) if head else check_placement(config)
+        revoked = client.get_revoked_workers().union(head.revoked if head else ())
+        findings = check_placement(config, revoked, head.membership if head else None)
         findings += check_certificates(config, now)
         findings += [Finding("error", "placement", problem) for problem in member_problems]
         manifest = None

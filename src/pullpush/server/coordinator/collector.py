@@ -98,6 +98,7 @@ class Collector:
         """Returns the announcement as of now, for a worker or else for an aggregator."""
         run = self._term.run
         deadline_at = self.state.deadline_at
+        sites = self.state.config.worker_sites
         return Announcement(
             epoch=self._term.epoch,
             generation=run.generation,
@@ -110,6 +111,7 @@ class Collector:
             shard_checksum=self._term.shard_checksum,
             failure=self.failure,
             has_other_schedule=worker in self._outvoted_workers,
+            site=sites[worker] if worker is not None and worker < len(sites) else None,
         )
 
     def send_announcement(self) -> None:
