@@ -4,6 +4,7 @@ import msgspec
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import prune
 
 from harness.torch_training import (
     PLAIN_AVERAGE,
@@ -134,6 +135,10 @@ def add_parameter_outside_the_model(model, optimizer):
     optimizer.add_param_group({"params": [nn.Parameter(torch.ones(7))]})
 
 
+def prune_first_layer(model, optimizer):
+    prune.l1_unstructured(model[0], "weight", 0.5)
+
+
 def add_layer(model, optimizer):
     model.append(nn.Linear(4, 4))
     optimizer.add_param_group({"params": model[-1].parameters()})
@@ -144,6 +149,7 @@ def add_layer(model, optimizer):
     [
         (add_parameter_outside_the_model, r"group 1 holds a parameter of shape \[7\]"),
         (add_layer, r"parameter '4.weight' was added after Worker"),
+        (prune_first_layer, r"'0.weight' was removed or renamed after Worker"),
     ],
 )
 def test_parameter_that_is_added_during_the_run_is_refused(tmp_path, add_parameter, message):

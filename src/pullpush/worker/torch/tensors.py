@@ -18,7 +18,10 @@ class _TensorsByName(dict[str, Tensor]):
 
     def __missing__(self, stored_name: str) -> Tensor:
         if (name := remove_compile_prefixes(stored_name)) not in self:
-            raise KeyError(stored_name)
+            raise ConfigError(
+                f"state dict entry {name!r} was removed or renamed after Worker(), so it cannot be synchronized; apply "
+                "torch.nn.utils.prune and parametrizations before creating the Worker"
+            )
         return self[name]
 
 
