@@ -13,6 +13,7 @@ from pullpush.concurrency import create_event_loop
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.logs import JsonFormatter
+from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.budget import charge_log_record
 from pullpush.transport.service import Service
 
@@ -47,6 +48,7 @@ def run_server(config: Config, name: str) -> None:
     """Serves until the process is killed, which is safe at any moment. Logs JSON lines to standard error."""
     if name not in config.servers or config.servers[name].role not in _SERVICES:
         raise ConfigError(f"{config.path}: there is no coordinator, aggregator or replica named {name!r}")
+    check_run_id(config)
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(name))
     handler.addFilter(charge_log_record)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from pullpush.config import Config
-from pullpush.errors import IntegrityError
+from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import read_checked, write_durably
 from pullpush.protocol.records import Record
 from pullpush.storage.store import Store
@@ -173,3 +173,12 @@ def has_foreign_data(config: Config) -> bool:
         return stored_id != (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
     except OSError:  # Only `init` writes an id, and the directory may be on another machine.
         return False
+
+
+def check_run_id(config: Config) -> None:
+    """Raises ConfigError if `has_foreign_data`. Each server checks it, since a bundle can change before a restart."""
+    if has_foreign_data(config):
+        raise ConfigError(
+            f"{config.resolve_path(config.run.data_directory)} holds an earlier run; copy this bundle to a new "
+            f"directory, or delete {RUN_ID_FILE_NAME} there to resume that run with these credentials"
+        )

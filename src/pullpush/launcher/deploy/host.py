@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
@@ -20,6 +20,7 @@ from pullpush.launcher.deploy.bundles import (
     list_worker_credentials,
 )
 from pullpush.launcher.deploy.leader_probe import CoordinatorLink, OverdueMonitor, is_worker_needed
+from pullpush.launcher.deploy.lock_references import list_lock_references, publish_lock_reference
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
@@ -32,7 +33,7 @@ from pullpush.launcher.topology import (
 )
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
-from pullpush.storage.data_origin import OutdatedDirectoryMarker, record_origin
+from pullpush.storage.data_origin import OutdatedDirectoryMarker, check_run_id, record_origin
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
@@ -77,9 +78,7 @@ def run_servers(config: Config, host: str | None) -> None:
         if is_loopback and not config.is_single_host and not all(server.listen_host for server in servers):
             log_event(f'{host} resolves to {address} here, which others cannot reach; set listen_host = "0.0.0.0"')
     processes = [create_server_process(config, server.name, None) for server in servers]
-    with hold_lock(
-        _get_lock_path(config.resolve_path(config.run.data_directory), host, "server"), f"`pullpush server` for {host}"
-    ):
+    with _hold_command_lock(config, config.resolve_path(config.run.data_directory), host, "server"):
         for server in servers:
             _check_ports(server)
             if server.role == "replica":
@@ -137,7 +136,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
 
     state_directory = select_worker_state_directory(config)
     with (
-        hold_lock(_get_lock_path(state_directory, host, "workers"), f"`pullpush workers` for {host}"),
+        _hold_command_lock(config, state_directory, host, "workers"),
         contextlib.closing(CoordinatorLink(config, indices)) as link,
     ):
         for process in processes.values():
@@ -151,13 +150,26 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
 
 def stop_host(config: Config, host: str | None) -> list[str]:
     """Stops the host's `workers` and `server` commands, and returns the names of those that were running."""
-    host = select_host(config, host)
-    data_directory = config.resolve_path(config.run.data_directory)
-    names_by_path = {
-        _get_lock_path(config.resolve_path(FALLBACK_DIRECTORY_NAME), host, "workers"): "workers",
-        **{_get_lock_path(data_directory, host, name): name for name in ("workers", "server")},
-    }
-    return [name for path, name in names_by_path.items() if os.path.exists(path) and stop_lock_holder(path)]
+    references = list_lock_references(config)
+    former_hosts = {reference.host for reference in references} - {bundle.host for bundle in list_bundles(config)}
+    hosts = former_hosts & {host} if host else former_hosts
+    try:
+        hosts.add(select_host(config, host))
+    except ConfigError:
+        if not hosts:
+            raise
+    locks = [(reference.command_name, reference.path) for reference in references if reference.host in hosts]
+    for name, directory in (
+        ("workers", FALLBACK_DIRECTORY_NAME),
+        ("workers", config.run.data_directory),
+        ("server", config.run.data_directory),
+    ):
+        locks += [
+            (name, _get_lock_path(config.resolve_path(directory).resolve(), selected, name)) for selected in hosts
+        ]
+    # Workers stop first. Each lock is tried once, since a service manager may start its command again.
+    locks = sorted(set(locks), reverse=True)
+    return [name for name, path in locks if os.path.exists(path) and stop_lock_holder(path)]
 
 
 def reset_etcd_member(config: Config, host: str | None) -> str:
@@ -187,6 +199,13 @@ def _get_lock_path(directory: Path, host: str, command_name: str) -> Path:
     return directory / f"{command_name}-{host}.lock"
 
 
+@contextlib.contextmanager
+def _hold_command_lock(config: Config, directory: Path, host: str, command_name: str) -> Iterator[None]:
+    path = _get_lock_path(directory, host, command_name)
+    with hold_lock(path, f"`pullpush {command_name}` for {host}"), publish_lock_reference(config, path):
+        yield
+
+
 def _claim_data_directory(config: Config) -> None:
     """Copies the bundle's run id into the data directory. Raises ConfigError if that has another one."""
     source = config.credentials_directory / RUN_ID_FILE_NAME
@@ -196,11 +215,8 @@ def _claim_data_directory(config: Config) -> None:
     if not path.exists():
         with contextlib.suppress(OSError):  # Servers must start on a full disk too.
             write_durably(path, [source.read_bytes()])
-    elif path.read_bytes() != source.read_bytes():
-        raise ConfigError(
-            f"{path.parent} holds an earlier run; copy this bundle to a new directory, or delete {path.name} there "
-            "to resume that run with these credentials"
-        )
+    elif path.read_bytes() != source.read_bytes():  # Unlike `check_run_id`, this raises for an unreadable file.
+        check_run_id(config)
 
 
 def _check_head_marker(config: Config, name: str) -> None:

@@ -56,6 +56,7 @@ from pullpush.launcher.etcd.start_condition import (
     read_replica_view,
 )
 from pullpush.logs import log_event
+from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.credentials import Identity
 from pullpush.transport.sockets import create_listener
 
@@ -298,7 +299,9 @@ class EtcdMember:
 
 if __name__ == "__main__":
     try:
-        sys.exit(EtcdMember(Config.load(sys.argv[1]), sys.argv[2]).run())
+        member_config = Config.load(sys.argv[1])
+        check_run_id(member_config)
+        sys.exit(EtcdMember(member_config, sys.argv[2]).run())
     except PullPushError as error:
         print(error, file=sys.stderr)
         sys.exit(2 if isinstance(error, ConfigError) else 1)

@@ -1,0 +1,53 @@
+"""Files beside the cluster file that lead `stop` to a command's lock after `data_directory` or a host was edited."""
+
+import contextlib
+import os
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from pullpush.config import Config
+from pullpush.files import check_pinned_paths, write_atomically
+
+_SUFFIX = ".reference"
+
+
+class LockReference(NamedTuple):
+    """The lock of a `server` or `workers` command."""
+
+    host: str
+    command_name: str
+    path: Path
+
+
+@contextlib.contextmanager
+def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
+    """Records that this process holds `lock_path`, named `<command>-<host>.lock`, for the cluster file of `config`."""
+    path = config.resolve_path(lock_path.name + _SUFFIX)
+    with contextlib.suppress(OSError):  # The directory may be read-only or full.
+        write_atomically(path, [_encode_reference(config, lock_path.resolve())])
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):
+            check_pinned_paths()
+            path.unlink()
+
+
+def list_lock_references(config: Config) -> list[LockReference]:
+    """Leaves out a reference from another directory or machine, and one whose lock has had another holder since."""
+    references = []
+    for path in config.path.parent.glob(f"*.lock{_SUFFIX}"):
+        with contextlib.suppress(OSError):
+            content = path.read_bytes()
+            lock_path = Path(os.fsdecode(content.partition(b"\0")[0]))
+            if content == _encode_reference(config, lock_path):
+                command_name, _, host = lock_path.stem.partition("-")
+                references.append(LockReference(host, command_name, lock_path))
+    return references
+
+
+def _encode_reference(config: Config, lock_path: Path) -> bytes:
+    names = map(os.fsencode, (str(lock_path), str(config.path.resolve()), socket.gethostname()))
+    return b"\0".join([*names, lock_path.read_bytes()])
