@@ -14,6 +14,7 @@ dropped generation to the commit log. No replica knew that generation, so all wa
 
 **A related lead.** Beside a host that drops all packets, the first commit after `resume` takes 45 s. That is no stall: etcd's members need 16 s to found a cluster and 22 s to join
 it, and the leader 6 s to register it, because each step waits for the silent host's timeout several times.
+A second measurement, in network namespaces, gave 47 s with the same steps and no retry. The timeouts stay, since no promise bounds this time and the waits keep a reset from missing a quorum.
 
 **Cost.** One optional field in `decisions` and in a replica's status. Earlier releases ignore it.
 

@@ -20,5 +20,9 @@ extension those times, so it passed, although f832a16 had refused it. Modificati
 | Rounds 0 to 20, timings to 10 | `archive` ran after a power loss had taken the last timings. | An extension from round 10 was killed after round 20, and `cp -r` copied the timings last. | Rejected, with the way to declare it complete. |
 | Rounds 0 to 10, timings to 12 | The run committed two rounds while `archive` copied ten. | A copy of rounds 0 to 12 stopped after round 10, and a copy of that wrote the timings last. | Rounds 0 to 10 verify, as unfinished and of unknown completeness. Rejecting them would reject most archives of a live run. |
 
+The second pair was built with that revision's own `archive`, once with the head read two rounds early, and once by dropping the last two rounds. `diff -r` finds no difference.
+Timings have no clock, and that revision read them last, so no number of extra timings proves a truncation. Waiting adds nothing, since a directory is the only input,
+and rejecting both breaks the promise that a live run's archive is valid. Repeating `archive` against the run writes the index, and settles it.
+
 **Tests.** `test_*_without_an_index_*` in `tests/inspection/test_archive.py`. The last row's incomplete archive is the expected failure
 `test_second_copy_of_a_truncated_archive_*` in `tests/cli/test_first_release_inputs.py`.
