@@ -10,7 +10,7 @@ restarted, and waited for the stopped servers.
 It ends the scripts that lack the final model once no leader has answered for five to ten minutes; the first version gave 7 for such a straggler, as the
 retester of the core showed.
 
-A host of only stragglers had no such file, so it gave 7, or waited forever without a deadline. `workers` now keeps a `/finished` request open at each coordinator. A script that has closed its `Worker` is not ended.
+A host of only stragglers had no such file, so it gave 7, or waited forever without a deadline. `workers` now keeps a `/finished` request open at each coordinator. [WRONG-141](wrong-141-killed-post-processing.md) says which scripts it then ends.
 
 **Not taken.** A file written when the worker hears the announcement misses a script that is still loading its data. Polling misses servers that stop within the interval.
 

@@ -18,6 +18,7 @@ CONFIG_ERROR_FILE_VARIABLE = "PULLPUSH_CONFIG_ERROR_FILE"
 CONTRIBUTION_SUFFIX = ".contributed"
 FINAL_ROUND_SUFFIX = ".finished"
 CLOSED_SUFFIX = ".closed"
+WAITING_SUFFIX = ".waiting"
 PID_SUFFIX = ".worker-pid"
 ENDED_TOKENS_SUFFIX = ".ended-tokens"
 TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
@@ -51,7 +52,13 @@ def record_worker_pid() -> None:
         with contextlib.suppress(OSError):
             Path(path).with_suffix(CLOSED_SUFFIX).unlink(missing_ok=True)
             Path(path).with_suffix(PID_SUFFIX).write_text(str(os.getpid()))
+        atexit.register(_record_exit, os.getpid())
         _exit_if_replaced(Path(path))
+
+
+def _record_exit(worker_pid: int) -> None:
+    if os.getpid() == worker_pid:  # A fork inherits the exit handlers.
+        record_close()
 
 
 def _exit_if_replaced(path: Path) -> None:
@@ -79,6 +86,18 @@ def record_final_round() -> None:
 def record_close() -> None:
     """Tells the launcher that this process needs no server until it calls `record_worker_pid` again."""
     _create_marker_file.__wrapped__(CLOSED_SUFFIX)
+
+
+@contextlib.contextmanager
+def record_wait() -> Iterator[None]:
+    """Tells the launcher that this process is in a call that blocks while the servers are down."""
+    _create_marker_file.__wrapped__(WAITING_SUFFIX)
+    try:
+        yield
+    finally:
+        if path := os.environ.get(CONFIG_ERROR_FILE_VARIABLE):
+            with contextlib.suppress(OSError):
+                Path(path).with_suffix(WAITING_SUFFIX).unlink()
 
 
 @functools.cache

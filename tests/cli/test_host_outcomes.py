@@ -11,7 +11,7 @@ from msgspec.structs import replace
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
-from pullpush.errors import CrashLoopError
+from pullpush.errors import CrashLoopError, OverdueError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
 from tests.cli.commands import wait_until
@@ -27,7 +27,9 @@ exec(sys.argv[2])
 (directory / "started").touch()
 while not (directory / "stopped").exists():
     time.sleep(0.05)
-time.sleep(float(sys.argv[3]))
+time.sleep(2)
+(directory / "worked").touch()
+exec(sys.argv[3])
 (directory / "completed").touch()
 """
 
@@ -71,17 +73,26 @@ def test_early_exit_counts_the_revocations_of_the_run(tmp_path, hosts, revoked_i
 
 
 @pytest.mark.parametrize(
-    ("statement", "needs_servers"),
-    [("pass", True), ("create_worker().begin_round()", True), ("create_worker().close()", False)],
+    ("before_stop", "after_stop", "is_overdue"),
+    [
+        ("pass", "create_worker()", False),
+        ("worker = create_worker(); worker.begin_round()", "worker.finish_round(500, 1.0)", False),
+        ("create_worker().close()", "pass", True),
+        ("create_worker().begin_round()", "pass", False),
+        ("pass", "pass", False),
+        ("pass", "time.sleep(60)", True),
+    ],
 )
-def test_host_without_the_final_model_knows_that_the_run_has_finished(tmp_path, monkeypatch, statement, needs_servers):
-    """WRONG-80. Only a script that would wait for the stopped servers is ended."""
+def test_host_without_the_final_model_knows_that_the_run_has_finished(
+    tmp_path, monkeypatch, before_stop, after_stop, is_overdue
+):
+    """WRONG-80 and WRONG-141. Only a script that waits for the stopped servers is ended."""
     events = []
     monkeypatch.setattr(leader_probe, "log_event", lambda message, *_: events.append(message))
     run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
     with ThreadPoolExecutor() as executor, start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
         config = assign_hosts(cluster, "ab")
-        command = [sys.executable, "-c", SCRIPT, str(tmp_path), statement, "60" if needs_servers else "2"]
+        command = [sys.executable, "-c", SCRIPT, str(tmp_path), before_stop, after_stop]
         result = executor.submit(run_workers, config, "b", command)
         try:
             wait_until((tmp_path / "started").exists)
@@ -89,9 +100,15 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(tmp_path, 
                 worker.finish_round(worker.begin_round().local_steps, 1.0)
             wait_until(lambda: "the run has finished" in events, 60)
             cluster.stop()
-            replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
+            if is_overdue:
+                replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
             monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
         finally:
             (tmp_path / "stopped").touch()
+        if after_stop == "time.sleep(60)":
+            with pytest.raises(OverdueError, match="the run has finished, but worker-1 was ended"):
+                result.result()
+            return
         result.result()
-    assert (tmp_path / "completed").exists() != needs_servers
+    assert (tmp_path / "worked").exists()
+    assert (tmp_path / "completed").exists() == (after_stop == "pass")

@@ -23,6 +23,7 @@ from pullpush.config_error_file import (
     FINAL_ROUND_SUFFIX,
     PID_SUFFIX,
     TOKEN_VARIABLE,
+    WAITING_SUFFIX,
 )
 from pullpush.errors import ConfigError, WorkerConfigError
 
@@ -169,7 +170,7 @@ class ManagedProcess:
         self.kill()
         if self._config_error_path:
             self._config_error_path.unlink(missing_ok=True)
-            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, CLOSED_SUFFIX):
+            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, CLOSED_SUFFIX, WAITING_SUFFIX):
                 self._config_error_path.with_suffix(suffix).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
@@ -282,9 +283,13 @@ class ManagedProcess:
         """Returns whether the latest start has verified the final round. Requires `collect_config_errors`."""
         return self._has_marker_file(FINAL_ROUND_SUFFIX)
 
-    def needs_servers(self) -> bool:
+    def may_need_servers(self) -> bool:
         """Returns whether the command runs, and has neither the final model nor a closed Worker."""
         return self.get_exit_code() is None and not (self.has_final_model() or self._has_marker_file(CLOSED_SUFFIX))
+
+    def is_waiting(self) -> bool:
+        """Returns whether the latest start is in a call of its Worker that blocks while the servers are down."""
+        return self._has_marker_file(WAITING_SUFFIX)
 
     def _has_marker_file(self, suffix: str) -> bool:
         return self._config_error_path is not None and self._config_error_path.with_suffix(suffix).exists()

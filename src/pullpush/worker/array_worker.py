@@ -16,7 +16,13 @@ from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread
-from pullpush.config_error_file import record_close, record_contribution, record_final_round, record_worker_pid
+from pullpush.config_error_file import (
+    record_close,
+    record_contribution,
+    record_final_round,
+    record_wait,
+    record_worker_pid,
+)
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -75,6 +81,7 @@ class ArrayWorker:
     Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory.
     """
 
+    @record_wait()
     def __init__(
         self,
         tensors: Mapping[str, Array],
@@ -138,6 +145,7 @@ class ArrayWorker:
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
         record_close()
 
+    @record_wait()
     def begin_round(self) -> Round | None:
         """Sets `tensors` to the start of the open round and returns it. Raises RunFailedError if the run failed.
 
@@ -181,6 +189,7 @@ class ArrayWorker:
         due_at = self._pauses.extend_deadline(self._connection.due_at)
         return self._timer.is_upload_due(due_at) and step_count >= self._min_local_steps
 
+    @record_wait()
     def finish_round(
         self, step_count: int, learning_rate_sums: float | Mapping[str, float], *, schedule_digest: str = ""
     ) -> Outcome:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import ConfigError, PullPushError, WorkerConfigError
+from pullpush.errors import ConfigError, OverdueError, PullPushError, WorkerConfigError
 from pullpush.files import write_durably
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
@@ -129,10 +129,20 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
                     link.report_exit(indices_by_name[name])
             overdue_monitor.poll()
             return
-        # A script may work on after its loop, while the servers are stopped. Any other would wait for them.
-        stragglers = [process for process in processes.values() if process.needs_servers()]
-        if stragglers and overdue_monitor.is_leader_gone():
-            stop_processes(stragglers)
+        # A command may work on after its loop, while the servers are stopped, and may be unable to write its markers.
+        unfinished = [process for process in processes.values() if process.may_need_servers()]
+        has_final_model = any(process.has_final_model() for process in processes.values())
+        if stragglers := [process for process in unfinished if has_final_model or process.is_waiting()]:
+            if overdue_monitor.is_leader_gone():
+                stop_processes(stragglers)
+        elif unfinished:
+            try:
+                overdue_monitor.poll()
+            except OverdueError:
+                raise OverdueError(
+                    f"the run has finished, but {unfinished[0].name} was ended, since it still ran after run.finish_by "
+                    "and had reported neither the final model nor Worker.close()"
+                ) from None
 
     state_directory = select_worker_state_directory(config)
     with (
