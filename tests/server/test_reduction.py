@@ -144,3 +144,16 @@ def test_unused_batch_norm_layer_gets_the_statistics_of_more_than_2f_workers(wor
     for spec in specs:
         expected = 7 if is_committed and spec.name.startswith("new") else majority_values[spec.name]
         assert (slicing.layout.get_view(spec, result) == expected).all()
+
+
+@pytest.mark.parametrize(("worker_count", "site_count"), [(128, 16), (256, 4), (96, 3)])
+def test_median_of_the_sites_summaries_has_no_bias(worker_count, site_count):
+    """ACCURACY-45"""
+    slicing = create_slicing((SPECS[0], TensorSpec("running_mean", "float32", (256,), "buffer")))
+    generator = np.random.default_rng(0)
+    errors = []
+    for _ in range(50):
+        rows = generator.standard_normal((worker_count, 256), np.float32)
+        arguments = slicing.indices[-1], rows.view(np.uint8), np.ones(worker_count), site_count
+        errors.append(reduce_over_sites(create_config(), slicing, *arguments).view(np.float32) - np.median(rows, 0))
+    assert abs(np.mean(errors)) < 0.4 * site_count / worker_count
