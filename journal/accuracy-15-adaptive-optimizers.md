@@ -22,6 +22,18 @@ workers and 14 x 100 steps, Dirichlet 0.1 on two seeds, and in parentheses witho
 It was undone, because it cost 9 to 11 points on IID bags of words (accuracy-21-rare-features.md). tests/pytorch/test_second_moment.py shows
 the fix of the steps, and has an expected failure for this.
 
+Two later attempts were simulated with 4 workers and 20 x 40 steps, on three seeds. The first averages the output layer, but leaves rare features their own mean, as in
+[ACCURACY-26](accuracy-26-adam-rare-features.md). The second only raises the rows of classes that a worker has never seen to the mean of the others.
+
+| RMSprop, Adagrad | Unchanged | Averaged | Absent classes raised |
+|---|--:|--:|--:|
+| Linear model, two classes per worker | 42.1, 46.6 | 73.5, 74.0 | 43.4, 48.6 |
+| MLP, two classes per worker | 87.0, 86.8 | 88.1, 87.9 | 86.3, 86.7 |
+| Linear model, IID words | 96.2, 96.1 | 94.7, 94.9 | 96.2, 96.1 |
+| MLP, IID with rare classes | 46.8, 47.8 | 44.1, 45.3 | 46.0, 46.5 |
+
+The second gains little. The first was not adopted, because it costs IID runs 1.2 to 2.7 points.
+
 ## Settings
 
 The damping of ACCURACY-1 lowers an `outer_rate` that is too high. `batch_norm = "local"` still loses up to 30 points under skew: it asks for

@@ -12,6 +12,8 @@ Above 6, the rate falls only if the aggregate's squared norm exceeds twice the s
 **What remains.** Skewed shards that would be stable are still damped: 20 workers with five classes each reach 76.0% in 100 rounds, and 78.1% without damping (simulated).
 
 **The amplified noise is open.** If every direction converges within a round, the committed model has 1.15 times the noise of one update. A `UNIFORM_EXCESS_LIMIT` of 0.7 gives 0.99, which is no real gain.
-One of 0.25 gives 0.56, but lowers the rate of a stable run to 27%, which is the original bug. A lower rate with a higher momentum would keep the gain, and was not tried.
+One of 0.25 gives 0.56, but lowers the rate of a stable run to 27%, which is the original bug.
+A rate of 1.1, with the momentum that keeps the gain, halves that noise in a quadratic model and is as fast there. It was not adopted, since it exceeds the allowed cost of 0.3 points.
+Over three seeds of small simulations, it changed `mixture` by -0.1 points, `cnn` by 0.0, a short run by -0.4 and two classes per worker by -1.3.
 
 **Test.** `test_stable_oscillation_of_all_workers_alike_keeps_the_rate`.

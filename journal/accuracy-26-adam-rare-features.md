@@ -44,4 +44,12 @@ in these runs, but it gives an absent class nearly a full step on a frequent fea
 **Still open.** Under `"tensor"`, the first layer of a deeper model has the same fault: an MLP on the IID words reaches 81.4, against 86.2 with `"element"`.
 Averaging by columns in every layer costs up to 0.9 under skew ([outer-gain.md](outer-gain.md)). A model with several linear heads does not count as linear.
 
-**Test.** tests/pytorch/test_rare_features.py, with an expected failure for the MLP.
+Under skew, one large column makes all other features of a linear model count as rare. Giving columns above ten times the 90th percentile their own mean, and leaving them out of the
+tensor's, repairs that, but takes dense columns beside one-hot ones for large. It was not adopted. Simulated, with two classes on each of 4 workers, over six seeds:
+
+| Besides 20 dense features | The tensor's mean (0.2.0) | Now | Large columns apart |
+|---|--:|--:|--:|
+| One column of noise with a deviation of 10 | 78.7 | 75.8 | 78.4 |
+| 400 one-hot columns of noise | 78.8 | 73.5 | 66.1 |
+
+**Test.** tests/pytorch/test_rare_features.py, with expected failures for the MLP and for the large column.

@@ -23,7 +23,7 @@ Each is a short search over settings and constants, in single simulations of tha
 |---|---|---|
 | ACCURACY-10 | 64.6, against 82.7 | No drift decay: 58.4. A drift gain of 0.6 with a decay of 0.98: 58.1. A pull of 0.5: 62.8. A third of the rate with a momentum of 0.9: 62.6. |
 | ACCURACY-11 | 81.7, against 86.9 | A momentum of 0.5: 80.5. A drift gain of 0.6 with a decay of 0.98: 81.7. A pull of 0.7: 80.9. |
-| ACCURACY-12 | A fall of 9.0, against 3 | A warm-up of the outer rate over 30 rounds: 6.9. One of the momentum: 7.1. Neither was adopted, since both change every run. |
+| ACCURACY-12 | A fall of 9.0, against 3 | A warm-up of the outer rate over 30 rounds: 6.9. One of the momentum: 7.1. Neither was adopted, since both change every run. Warming up the learning rate from 0 over 30 or 100 rounds only delays a part of the fall: 3.9 and 4.8 against 7.8, within 120 rounds. |
 | ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. A limit of at least 1.5 times the (f + 1)-th largest worker's projection changed four seeds by -4.0 to 2.7 points, and gave attackers up to 16. |
 | ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 

@@ -185,7 +185,7 @@ A warm start from a synchronously trained model (82.3 to 82.6) **misses** its li
 
 So the fall is not BatchNorm's, and it is not the outer step's either: plain averaging falls 7.1 at 0.01. At 0.002 and above it comes in the first 25 rounds, which points to the
 drift correction, since that starts at zero. At 0.002, the rule `mean`, no push and no stragglers each leave it at 4.1 to 4.3, and plain cross-entropy makes it 5.5.
-A longer warm-up was not tried. Frozen statistics do recover faster: at 0.002, round 200 has 81.6 against 80.0.
+A [longer warm-up](accuracy-open.md) halves it at best. Frozen statistics do recover faster: at 0.002, round 200 has 81.6 against 80.0.
 
 Measured on one machine with real server and worker processes, 8 workers, default settings, seed 20, one run each:
 

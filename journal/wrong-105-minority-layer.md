@@ -16,5 +16,7 @@ worker where f is 0. The aggregator does not hold the previous buffers, and a ma
 
 **Open.** A layer on at most 2f workers gets no statistics. If f of them send one value and f another, the aggregator cannot tell which half is honest.
 The retester of the servers measured the margin in four sites: it takes 30 of 68 workers, or 58 of 132.
+That margin follows from the summaries: at each site a single attacker can occupy a row that stands for a whole stride, and the owner cannot see how many workers are behind a row.
+Removing it needs a count per column from each site, which would change the protocol between aggregators.
 
 **Test.** `test_unused_batch_norm_layer_gets_the_statistics_of_more_than_2f_workers` in tests/server/test_reduction.py, whose last case is expected to fail.

@@ -87,7 +87,7 @@ Such a worker keeps the committed statistics' weight. Its offsets still move slo
 | 51 runs, 48 with one class per worker, on which the rule was chosen | | 55.1 | 55.1 | 64.0 |
 | 80 random runs of all kinds, on new seeds | 60.9 | 63.4 | 72.1 | 71.9 |
 
-The last column includes [WRONG-160](wrong-160-restart-off-center.md). On real processes the retester's seeds 2, 3 and 4 end at 92, 98 and 98% (0.2.0: 77, 93 and 96%; 0.2.1: 65, 74 and 42%).
+The last column includes [WRONG-160](wrong-160-restart-off-center.md). On real processes the retester's seeds 2, 3 and 4 end at 92, 97 and 97% (0.2.0: 77, 93 and 96%; 0.2.1: 65, 74 and 42%).
 
 **Cost, and what stays open.** The random runs gain nothing on average, and single ones move by tens of points under any change. Ten of the 80 end more than 2 points below 0.2.1, by up to 23,
 and ten below 0.2.0, by up to 21. Three end 3 to 9 below plain BatchNorm (0.2.1: one). At rates of 0.001 or less, some workers with two classes pass for having one.

@@ -7,6 +7,7 @@ from torch import nn
 
 from harness.torch_training import PLAIN_AVERAGE, start_cluster
 from pullpush import Worker
+from pullpush.worker.torch.second_moment import average_second_moments
 
 
 @pytest.mark.parametrize(
@@ -35,3 +36,14 @@ def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, seco
     # Features of similar size share one step size, or workers that rarely see one would outvote the others.
     assert (weight[0, 2] / weight[0, 0]).item() < 0.85  # One mean per feature gives 1.
     assert weight[1, 0] / weight[0, 0] < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-26: one large column makes the others rare")
+def test_similar_features_share_a_second_moment_beside_a_large_one():
+    weight = nn.Parameter(torch.zeros(2, 3))
+    optimizer = torch.optim.Adam([weight])
+    weight.grad = torch.tensor([100, 1, 0.7]).repeat(2, 1)
+    optimizer.step()
+    average_second_moments(optimizer, {weight}, 0, weight)
+    second_moment = optimizer.state[weight]["exp_avg_sq"]
+    assert second_moment[0, 1] == second_moment[0, 2]
