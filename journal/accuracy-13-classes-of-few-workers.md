@@ -13,7 +13,21 @@ A lack of support is no evidence where most workers lack it. `compute_fragmentat
 The median of that gap is at most 0.42 on the built-in tasks, down to a concentration of 0.01, and at least 0.75 on sorted shards. In such a fleet, the median group's bias supports every direction.
 Attackers there gain what they could already get by imitating one honest worker. Other fleets get the same weights as before.
 
-On seeds 0 to 2, a prototype raised the mean accuracy from 75.5 to 78.2, against 79.0 under `mean`.
+| Two classes per worker, simulated on seeds 0 to 9 | Mean | Worst |
+|---|--:|--:|
+| The rule of 0.2.0 | 76.7 | 75.0 |
+| The rule of 0.2.1 (seeds 0 to 2) | 75.5 | 73.4 |
+| Fixed | 78.1 | 76.9 |
+| `mean` (seeds 0 to 2) | 79.0 | 78.6 |
+
+On real processes, the case of ACCURACY-1 gave 79.1, against 79.4 under `mean`.
+
+## A regression of 0.2.1
+
+The retester of the rule saw the only holder of two classes among ten workers lose more than under 0.2.0. In six real runs each, those classes ended at 3% on average, against 11%.
+Three recorded runs, replayed through both rules, gave the same recorded weights, but not the same weights per tensor: ACCURACY-2's test of cosines also took the holder's weight in large tensors.
+It now skips a tensor with over a quarter of the norm, unless the shard has over 1.1 times the mean weight. That restores the simulated figures of 0.2.0, and `long-tail` on seeds 0 to 5 goes from 88.21 to 88.26, as under 0.2.0.
+Skipping it for large shards too made their constant shift cost 0.35 points more, and failed a test. The classes are lost under every version.
 
 ## Failed attempts
 
@@ -21,6 +35,7 @@ On seeds 0 to 2, a prototype raised the mean accuracy from 75.5 to 78.2, against
 |---|---|
 | Support of any size | 78.3 against 78.2 on three seeds, so the bound stays. |
 | Also a limit along the displacement that is wider by half | No gain in 200 rounds. |
+| A dominant shard loses its exemption only at a trust of 0.2 to 0.1 | Twelve honest runs gained 0.06 points on average, and late reversals cost 0.45 more. |
 | That support in the test of single rounds too | A group that shares a direction for one round kept 73% of its weight. |
 
 ## Cost
@@ -29,8 +44,8 @@ In 200 rounds on two seeds of that fleet, seven attacks changed by -1.1 to 1.5 p
 
 ## Still open
 
-If most workers are alike, at most f holders of a class deviate just as f attackers do, and are filtered.
+If most workers are alike, at most f holders of a class deviate just as f attackers do, and are filtered. So is an unusual honest shard with 18% to 25% of the data, in some small fleets.
 
-## Test
+## Tests
 
-`test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters`.
+`test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters` and `test_repeated_direction_in_a_large_tensor_is_left_to_the_group_filter`.

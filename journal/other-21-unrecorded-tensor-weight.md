@@ -21,7 +21,7 @@ On noise for 12 workers and 16 tensors, 69 of 30,000 runs lost weight in that ro
 `test_single_cosine_that_chance_can_give_costs_no_weight` shows it.
 
 **The fix of the fault tests' failures.** Round 1 has no cosine. The limit of a tensor grows with its share of the norm, and that share came from the same 32 values as the limit itself,
-so one small sketch lowered the limit with its third power. The share is now at least that of the exact norms. On the fault suite's own marks and sketch seed, with 7 to 12 contributors:
+so one small sketch lowered the limit with its third power. The share is now raised to that of the exact norms, by a factor of at most 2. On the fault suite's own marks and sketch seed, with 7 to 12 contributors:
 
 | Synthetic runs with a weight over 1.5% off its record | Before | After |
 |---|--:|--:|

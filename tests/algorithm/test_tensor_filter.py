@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from harness.sketch_fleet import Fleet
 from pullpush.algorithm.linear_algebra import normalize_rows
@@ -35,7 +36,10 @@ def test_honest_worker_at_the_limit_keeps_a_measurable_weight():
         rounds = generator.standard_normal((60, *state.tensor_sums.shape), np.float32) * np.float32([[1], [1e-6]])
         for sketches in rounds:
             inputs = SimpleNamespace(
-                workers=np.arange(10), tensor_sketches=sketches, squared_norms=(sketches**2).sum(2)
+                workers=np.arange(10),
+                shard_weights=np.ones(10),
+                tensor_sketches=sketches,
+                squared_norms=(sketches**2).sum(2),
             )
             assert filter_tensors(state, inputs, np.ones((10, 2)), np.ones(10), np.ones(10), 1).min() >= 1e-3
 
@@ -76,3 +80,13 @@ def test_sketches_that_understate_one_of_equal_tensors_cost_no_weight():
     sketches[1:, -1] *= 0.8
     result = fleet.compute_weights(fleet.draw_sketches(), tensor_sketches=sketches, squared_norms=np.ones((12, 16)))
     np.testing.assert_allclose(result.weights[:, -1], result.weight_fractions / result.weight_fractions.sum(), 1e-5)
+
+
+def test_repeated_direction_in_a_large_tensor_is_left_to_the_group_filter():
+    """ACCURACY-13"""
+    fleet = Fleet(20)
+    for _ in range(5):
+        sketches = fleet.generator.standard_normal((20, 2, TENSOR_SKETCH_SIZE), np.float32)
+        sketches[0, -1] = 1
+        result = fleet.compute_weights(fleet.draw_sketches(), tensor_sketches=sketches, squared_norms=np.ones((20, 2)))
+        assert result.weights[0, -1] == pytest.approx(result.weights[0, 0])
