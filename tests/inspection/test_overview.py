@@ -19,6 +19,7 @@ from pullpush.inspection.metrics import RunCollector
 from pullpush.inspection.overview import Overview, estimate_remaining_seconds
 from pullpush.inspection.overview_text import format_overview
 from pullpush.inspection.run_files import RunFiles
+from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import RunStatus
 from tests.inspection.commands import read_json
 from tests.inspection.test_local_directories import cluster as cluster
@@ -105,3 +106,14 @@ def test_status_finds_the_leader_that_took_over_during_its_probes(cluster, monke
 
     monkeypatch.setattr(Client, "get_status", fail_once)
     assert read_json("status", cluster.config.path)["leader"]
+
+
+def test_left_out_workers_metric_is_absent_while_no_round_can_be_read(tmp_path):
+    """WRONG-124"""
+    with (
+        LocalCluster.create(tmp_path, RunSettings(rounds=2), worker_count=2) as cluster,
+        Client(cluster.config.path, timeout_seconds=0) as client,
+    ):
+        registry = RunCollector(client, RunFiles.locate(tmp_path)).registry
+    assert registry.get_sample_value("pullpush_workers", {"site": "a"}) == 2
+    assert registry.get_sample_value("pullpush_left_out_workers", {"site": "a"}) is None

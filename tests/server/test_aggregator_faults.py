@@ -17,10 +17,12 @@ from harness.clusters import start_array_cluster
 from harness.floods import AGGREGATOR, CONNECTION_ERRORS, format_request, open_connection, read_response
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import RunSettings
+from pullpush.errors import RefusedError
 from pullpush.protocol.messages import AggregatorReport, Refusal
 from pullpush.server.coordinator.collector import Collector
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.client import CONTRIBUTION_HEADER
+from pullpush.worker.uploader import Uploader
 from tests.server.builders import create_config, create_header, create_receipt
 from tests.server.test_round_state import SLICING, open_round
 
@@ -143,3 +145,35 @@ def test_duplicate_refusal_does_not_discard_a_slice_of_the_same_report():
     Collector._add_report(collector, AGGREGATOR, report)
     assert collector.state.has_receipts
     collector.links.discard_slice.assert_not_called()
+
+
+def test_worker_resends_a_slice_that_its_predecessors_late_upload_displaced(tmp_path, monkeypatch):
+    """HANG-192"""
+    tensors = {"weight": np.zeros(2 * 2**17, np.float32)}
+    send_slice = Uploader._send_slice
+    is_displaced = asyncio.Event()
+    refusals = []
+
+    async def send_with_late_upload(uploader, name, header, index, payload):
+        if index == 1:
+            await is_displaced.wait()
+        await send_slice(uploader, name, header, index, payload)
+        if not is_displaced.is_set():
+            await asyncio.sleep(0.3)  # The receipts and the refusal have to reach the leader in separate reports.
+            headers = {CONTRIBUTION_HEADER: msgspec.json.encode(replace(header, nonce="predecessor")).decode()}
+            try:
+                async with uploader._connection.transport.request(name, "/contribute/0", payload, headers=headers):
+                    pass
+            except RefusedError as error:
+                refusals.append(error.reason)
+            await asyncio.sleep(0.3)
+            is_displaced.set()
+
+    monkeypatch.setattr(Uploader, "_send_slice", send_with_late_upload)
+    run = RunSettings(rounds=2, local_steps=10)
+    with (
+        start_array_cluster(tmp_path, tensors, run, aggregators_per_site=2) as cluster,
+        pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker,
+    ):
+        assert train_round(worker)
+    assert refusals == ["duplicate"]

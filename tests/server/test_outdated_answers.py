@@ -3,7 +3,7 @@
 import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -11,7 +11,9 @@ from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client
 from pullpush.config import RunSettings
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, Placement
+from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.service import Coordinator
 from pullpush.worker.connection import Connection
 from tests.cli.commands import wait_until
@@ -125,3 +127,20 @@ def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_
         fault.result()
         assert outcome.is_included
         assert client.get_head().contributors == (0,)
+
+
+def test_worker_prefers_the_leader_of_a_new_etcd_cluster_to_a_higher_epoch(cluster):
+    """HANG-191"""
+
+    async def follow_leaders():
+        connection = Connection(cluster.config, 0)
+        for sequence, (name, epoch) in enumerate([("old", 900), ("new", 2)]):
+            collector = MagicMock(failure=None, **{"state.deadline_at": None})
+            collector._term.configure_mock(epoch=epoch, run=MagicMock(head=RECORDS[3], generation=0))
+            collector._term.log.registered_id = LogId(0, sequence, name)
+            connection._leaders[name] = Collector.get_announcement(collector, 0), Mock()
+            connection._follow_leader(name)
+        await connection.transport.close()
+        return connection.announcement
+
+    assert asyncio.run(follow_leaders()).epoch == 2

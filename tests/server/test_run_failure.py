@@ -1,7 +1,9 @@
 """A run's failure outlives any one server, and ends when all of them stop."""
 
+import asyncio
 import contextlib
 import shutil
+import signal
 import time
 from datetime import UTC, datetime
 
@@ -13,7 +15,11 @@ from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import OverdueError, RunFailedError, UnavailableError
 from pullpush.inspection.outcome import check_run_outcome
-from tests.cli.commands import run_pullpush
+from pullpush.protocol import routes
+from pullpush.protocol.messages import RunFailure
+from pullpush.transport.client import Transport
+from pullpush.transport.credentials import Identity
+from tests.cli.commands import run_pullpush, wait_until
 
 TENSORS = {"weight": np.zeros(512, np.float32)}
 
@@ -93,3 +99,31 @@ def test_wait_that_starts_after_finish_by_reports_the_failure(tmp_path):
     assert "diverged" in run_pullpush("wait", operator, expected_code=4).stderr
     assert "diverged" in (operator / "failure.txt").read_text()
     assert not (operator / "model.safetensors").exists()
+
+
+def test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs(tmp_path):
+    """WRONG-180"""
+
+    async def send_failure(config, failure):
+        transport = Transport(config, Identity("coordinator", "coordinator-0"))
+        for name in holders:
+            await transport.call(name, routes.SET_FAILURE, failure)
+        await transport.close()
+
+    def wait_for_replicas():
+        wait_until(lambda: all(status and status.is_ready for status in client.get_replica_statuses().values()))
+
+    holders = ["replica-0", "replica-1"]
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=2, local_steps=10)) as cluster,
+        pullpush.Client(cluster.config.path) as client,
+    ):
+        head = wait_for_leader_status(client).head
+        wait_for_replicas()
+        cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
+        asyncio.run(send_failure(cluster.config, RunFailure(head.id, 0, "training diverged")))
+        for name in (*holders, "coordinator-0"):
+            cluster.processes[name].kill()
+        cluster.processes["replica-2"].send_signal(signal.SIGCONT)
+        cluster.start()
+        assert wait_for_leader_status(client).state == "failed"

@@ -39,11 +39,15 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """Leader to workers and aggregators: round `head.round + 1` is open, unless the head is final."""
 
     epoch: int
+    log_id: LogId = NO_LOG_ID
+    """The commit log that issued `epoch`. Epochs start again in a new etcd cluster."""
     generation: int = 0
     """Grows when the operator resumes the run, which is the only time that `head` may go back."""
     head: Commit
     sealed_nonce: str | None = None
     """The nonce of the receiving worker's newest contribution that is in a commit."""
+    discarded_nonces: dict[int, str] = {}
+    """By slice index: the receiving worker's acknowledged slices that the leader has discarded in the open round."""
     placement: Placement
     remaining_seconds: float | None = None
     """Time until contributions are due; None while there is no deadline."""
@@ -211,7 +215,7 @@ class HostState(Struct, frozen=True):
 class RunFailure(Struct, frozen=True):
     """Leader to replica: why no round follows `head_id` in `generation`.
 
-    Replicas keep it in memory and copy it from each other, so it ends only when all of them stop.
+    Replicas copy it from each other, and it ends only when all of them stop.
     """
 
     head_id: AttemptId
@@ -220,7 +224,7 @@ class RunFailure(Struct, frozen=True):
 
 
 class AdoptedMembership(Struct, frozen=True):
-    """Leader to replica: the open round's membership, which is in no record yet. Replicas keep it like a RunFailure."""
+    """Leader to replica: the open round's membership, which is in no record yet. Replicas keep it in memory."""
 
     sequence: int
     membership: Membership
@@ -263,6 +267,8 @@ class ReplicaStatus(Struct, frozen=True):
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
     failure: RunFailure | None = None
+    ready_seconds: float = 0.0
+    """The time since it became ready."""
     adopted_membership: AdoptedMembership | None = None
 
     @property

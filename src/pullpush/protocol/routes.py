@@ -80,6 +80,7 @@ LEAVE = MessageRoute[None, LeaveReply]("leave", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
+SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
 INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.

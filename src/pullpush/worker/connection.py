@@ -13,6 +13,7 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, mainta
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
 from pullpush.protocol.records import AttemptId
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE, SUBSCRIBE_PATH
@@ -28,8 +29,8 @@ _PROBE_SECONDS = 4.0
 _logger = logging.getLogger(__name__)
 
 
-def _get_precedence(announcement: Announcement) -> tuple[int, int, int]:
-    return announcement.generation, announcement.head.round, announcement.epoch
+def _get_precedence(announcement: Announcement) -> tuple[int, int, LogId, int]:
+    return announcement.generation, announcement.head.round, announcement.log_id, announcement.epoch
 
 
 class Connection:

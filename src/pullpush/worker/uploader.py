@@ -52,13 +52,20 @@ class Uploader:
             name = placement.get_upload_target(connection.site, index)
             return name, placement.incarnations[name], connection.announcement.generation
 
+        def is_discarded() -> bool:
+            announcement = connection.announcement
+            return announcement is not None and announcement.discarded_nonces.get(index) == header.nonce
+
         async def send_and_block(target: tuple[str, str, int]) -> object:
             nonlocal answered_target
-            if target != answered_target:  # A new leader first announces no placement, and then the same one.
+            while True:
+                if target == answered_target:  # A new leader first announces no placement, and then the same one.
+                    await connection.changed.wait_until(is_discarded)
                 answered_target = None
                 await self._send_slice(target[0], header, index, payload)
                 answered_target = target
-            return await asyncio.Future()
+                # The aggregator may have acknowledged a repeat just before it got the order to discard the slice.
+                await connection.changed.wait_until(lambda: not is_discarded(), _MAX_DUPLICATE_RETRY_SECONDS)
 
         while True:
             target = get_target()

@@ -38,6 +38,8 @@ class Collector:
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
+        self._placement_config = term.config
+        self._discards_announced_at = 0.0
         self._reachability = Reachability()
         self._exclusions = Exclusions()
         self.state: RoundState
@@ -75,8 +77,7 @@ class Collector:
         term = self._term
         state = self.state
         while True:
-            if state.config is not term.config:
-                state.config = term.config
+            if self._placement_config is not term.config:
                 self.update_placement()
             self._update_exclusions()
             previous_deadline_at = state.deadline_at
@@ -91,6 +92,7 @@ class Collector:
                 return
             if state.deadline_at != previous_deadline_at:
                 self.send_announcement()
+            self._announce_discards()
             self._check_divergence()
             await self.changed.wait(min(decision.wait_seconds or MAX_WAIT_SECONDS, MAX_WAIT_SECONDS))
 
@@ -101,9 +103,11 @@ class Collector:
         sites = self.state.config.worker_sites
         return Announcement(
             epoch=self._term.epoch,
+            log_id=self._term.log.registered_id,
             generation=run.generation,
             head=run.head.commit,
             sealed_nonce=None if worker is None else run.sealed_nonces.get(worker),
+            discarded_nonces={} if worker is None else self.state.discarded_nonces.get(worker, {}),
             placement=self.state.placement,
             remaining_seconds=None if deadline_at is None else deadline_at - time.monotonic(),
             attempt=self._term.attempt_id,
@@ -123,6 +127,7 @@ class Collector:
     def update_placement(self) -> None:
         """Places the slices on the live aggregators, and announces that."""
         term = self._term
+        self.state.config = self._placement_config = term.config
         if self._is_placing:
             has_cut_link = self._exclusions.has_cut_link and create_rule(term.config.algorithm).is_coordinate_wise
             placement = place_slices(
@@ -151,6 +156,13 @@ class Collector:
             self.state.refusals[worker] = "non-finite"
             self.changed.notify()
 
+    def _announce_discards(self) -> None:
+        """Limits the rate, since a hostile worker can cause any number of discards."""
+        if self.state.has_changed_discards and time.monotonic() > self._discards_announced_at + MAX_WAIT_SECONDS:
+            self.state.has_changed_discards = False
+            self._discards_announced_at = time.monotonic()
+            self.announce_to_workers()
+
     def _update_exclusions(self) -> None:
         """Moves slices off the aggregators that workers cannot reach. Call it only while no attempt is sealed."""
         workers = self.fleet.connected - self._term.run.revoked
@@ -163,6 +175,7 @@ class Collector:
 
     def _add_report(self, aggregator: str, report: AggregatorReport) -> None:
         now = time.monotonic()
+        self.state.config = self._term.config  # Aggregators admit added workers even while an attempt is sealed.
         # Refusals come first: a `duplicate` must not discard the slice that has since replaced the refused one.
         for refusal in report.refusals:
             if refusal.reason == "truncated" and refusal.round != self.state.number:

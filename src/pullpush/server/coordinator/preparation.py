@@ -10,6 +10,7 @@ from pullpush.protocol.messages import PrepareReply
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
+from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.term import Term
 
 EXCLUSION_SECONDS = 15.0
@@ -37,11 +38,17 @@ async def prepare_attempt(
         await collector.changed.wait_until(lambda: not incarnations.items() <= collector.links.live.items())
         raise UnavailableError("an aggregator was lost")
 
+    async def watch_replica_change() -> PrepareReply:
+        """An attempt that changes the replicas needs a majority of the new ones, which may never return."""
+        while replica_sets.sets <= term.get_replica_sets(term.membership).sets:
+            await asyncio.sleep(POLL_SECONDS)
+        raise UnavailableError("the change of the replicas no longer applies")
+
     term.attempt_id = attempt.id
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"
     try:
         storing = term.replicas.call_majority(replica_sets, routes.PREPARE, attempt.plan_preparation)
-        return await race(run_exchange(), storing, watch_links())
+        return await race(run_exchange(), storing, watch_links(), watch_replica_change())
     except TRANSIENT_ERRORS as error:
         _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)
         collector.exchange.record_failure(is_repeated=collector.abandoned_count > 0)

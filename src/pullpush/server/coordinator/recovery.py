@@ -128,6 +128,9 @@ async def recover_run(
         _logger.warning("the commit log has another head; restoring round %d from the replicas", head.round)
     if head != logged or head != view.find_majority_head():
         await commit_record(config, log, replicas, epoch, logged, head, view.log_id)
+    # A replica that lost its disk relies on the log, which may have been reset or rolled back since a revocation.
+    if unlogged_workers := view.revoked.difference(revoked, head.revoked):
+        await log.add_revoked(epoch, unlogged_workers)
     if not is_registered:  # Only now does the log hold every exposed round, as a witness must.
         await log.register_id(epoch, view.log_id)
     source.head = head

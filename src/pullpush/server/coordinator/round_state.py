@@ -76,6 +76,9 @@ class RoundState:
         self.placement = Placement()
         self.contributions: dict[int, Contribution] = {}
         self.refusals: dict[int, str] = {}
+        self.discarded_nonces: dict[int, dict[int, str]] = {}
+        """By worker and slice index: the nonce of a slice that was discarded and has not been sent again."""
+        self.has_changed_discards = False
         self.deadline_at: float | None = None
         self._deadline_seconds = config.run.deadline_seconds or deadline_seconds
         if (fixed_seconds := config.run.deadline_seconds) and shortened_steps:
@@ -113,6 +116,9 @@ class RoundState:
         if receipt.header.round == self.number and receipt.worker < self.config.worker_count:
             self._receipts.setdefault(receipt.worker, {})[receipt.slice_index, aggregator] = receipt
             self._assemble_contribution(receipt.worker, now)
+            if self.discarded_nonces.get(receipt.worker, {}).get(receipt.slice_index) == receipt.header.nonce:
+                del self.discarded_nonces[receipt.worker][receipt.slice_index]
+                self.has_changed_discards = True
 
     def add_refusal(self, aggregator: str, refusal: Refusal) -> int | None:
         """Notes a refusal. Returns the token of a slice to discard, if a restarted worker is blocked by its own."""
@@ -120,7 +126,12 @@ class RoundState:
         if refusal.reason != "duplicate" or refusal.round != self.number or refusal.worker in self.contributions:
             return None
         receipt = self._receipts.get(refusal.worker, {}).pop((refusal.slice_index, aggregator), None)
-        return receipt.token if receipt else None
+        if receipt is None:
+            return None
+        # The refused upload can be a predecessor's late one, and the discarded slice that of the live process.
+        self.discarded_nonces.setdefault(refusal.worker, {})[refusal.slice_index] = receipt.header.nonce
+        self.has_changed_discards = True
+        return receipt.token
 
     def remove_worker(self, worker: int) -> None:
         """Forgets a revoked worker's slices."""

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import time
+from collections import Counter
 
 from aiohttp import web
 
@@ -14,12 +15,13 @@ from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Announcement, JoinReply, LeaveReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId, Manifest
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.peer_watch import PeerWatch
+from pullpush.server.coordinator.reconfiguration import may_follow
 from pullpush.server.coordinator.recovery import RunState, recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
@@ -27,8 +29,9 @@ from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
+from pullpush.server.coordinator.worker_isolation import WorkerIsolation
 from pullpush.server.stored_replicas import serve_stored_replicas
-from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.transport.service import Call, Service
 
 CAMPAIGN_SECONDS = 0.2
@@ -39,6 +42,7 @@ OUTDATED_FILE_SECONDS = 10.0
 """Time for the operator to copy the bundles to all hosts, without a change of leader."""
 YIELD_SECONDS = 3 * LEASE_SECONDS
 YIELD_INTERVAL_SECONDS = 600.0
+ISOLATED_YIELD_INTERVAL_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -61,6 +65,7 @@ class Coordinator(Service):
         self._outdated_at = math.inf
         """Since when at least half of the answering replicas have a newer cluster file."""
         self._yielded_at = -math.inf
+        self._yield_reason = ""
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
@@ -69,6 +74,7 @@ class Coordinator(Service):
         self._problem = "starting"
         self._failure: str | None = None
         self._subscriptions = Subscriptions(lambda: self._leader)
+        self._isolation = WorkerIsolation(self, self._subscriptions.connected, lambda: self._replica_view.revoked)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
@@ -77,6 +83,7 @@ class Coordinator(Service):
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
+        self.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
         serve_stored_replicas(self)
 
     def get_manifest(self) -> Manifest | None:
@@ -87,6 +94,7 @@ class Coordinator(Service):
         await race(
             self._watch.run(),
             self._instance_check.run(),
+            self._isolation.run(),
             self._poll_replicas(),
             self._run_campaigns(),
             watch_log_kind(self, self._log),
@@ -129,18 +137,20 @@ class Coordinator(Service):
         self._watch.set_eligible(problem is None)
         if problem and self._watch.has_eligible_peer(must_answer=True):
             raise UnavailableError(problem)
-        self._yield_if_outdated()
+        self._yield_to_better_peer()
 
-    def _yield_if_outdated(self) -> None:
+    def _yield_to_better_peer(self) -> None:
         """Raises UnavailableError for YIELD_SECONDS. This coordinator stays eligible, in case no other can lead."""
         now = time.monotonic()
-        is_due = now > max(self._outdated_at + OUTDATED_FILE_SECONDS, self._yielded_at + YIELD_INTERVAL_SECONDS)
-        if is_due and self._is_elected and self._watch.has_eligible_peer(must_answer=True):
-            self._yielded_at = now
+        reason = None
+        if now > max(self._outdated_at + OUTDATED_FILE_SECONDS, self._yielded_at + YIELD_INTERVAL_SECONDS):
+            reason = f"{self.config.path} has a lower run.revision than the replicas' files, so it may lack an address"
+        elif self._isolation.is_isolated and now > self._yielded_at + ISOLATED_YIELD_INTERVAL_SECONDS:
+            reason = f"a quorum of the workers reaches another coordinator, but not {self.name}"
+        if reason and self._is_elected and self._watch.has_eligible_peer(must_answer=True):
+            self._yielded_at, self._yield_reason = now, reason
         if now < self._yielded_at + YIELD_SECONDS:
-            raise UnavailableError(
-                f"{self.config.path} has a lower run.revision than the replicas' files, so it may lack an address"
-            )
+            raise UnavailableError(self._yield_reason)
 
     async def _run_campaigns(self) -> None:
         await self._instance_check.is_probed.wait()
@@ -285,8 +295,32 @@ class Coordinator(Service):
         return LeaveReply(term.run.head.commit, len(remaining), term.config.quorum)
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:
-        if self._leader or not self._is_elected:
-            return await read_confirmed_status(self._get_leader())
+        if self._is_elected and not self._leader:
+            status = await self._read_recovery_status()
+            if self._is_elected and not self._leader:
+                return status
+        return await read_confirmed_status(self._get_leader())
+
+    async def _read_stored_workers(self) -> tuple[Config, frozenset[int]]:
+        """Returns the config with the run's membership, and the revoked workers, from the log and the replicas."""
+        logged = None
+        logged_revoked: set[int] = set()
+        with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS / 4):
+                logged_revoked = await self._log.read_revoked()
+                logged = await self._log.read_head()
+        view = self._replica_view
+        head = find_newest_record([view.newest_head, None if view.is_obsolete(logged) else logged])
+        revoked = view.revoked.union(logged_revoked, head.revoked if head else ())
+        if head is None or (membership := head.membership) is None:
+            return self.config, revoked.union(self.config.revoked_workers)
+        if (adopted := view.adopted_membership) and may_follow(adopted.membership, membership):
+            membership = adopted.membership
+        return membership.apply_to(self.config), revoked.union(membership.revoked_workers)
+
+    async def _read_recovery_status(self) -> RunStatus:
+        config, revoked = await self._read_stored_workers()
+        connected = self._subscriptions.connected - revoked
         state: RunStateName = "paused" if time.monotonic() > self._paused_at else "starting"
         return RunStatus(
             leader=self.name,
@@ -294,17 +328,22 @@ class Coordinator(Service):
             reason=self._failure or (self._replicas.describe_wait() if self._replicas.pending else self._problem),
             head=None,
             rounds=self.config.run.rounds,
-            quorum=self.config.quorum,
-            worker_count=self.config.worker_count,
+            quorum=config.quorum,
+            worker_count=config.worker_count,
             contribution_count=0,
-            connected_workers={},
+            connected_workers=Counter(site for worker, site in enumerate(config.worker_sites) if worker in connected),
             unreachable_servers=sorted(self._replicas.errors),
-            revoked=[],
+            revoked=sorted(revoked),
             remaining_seconds=None,
         )
 
     async def _handle_suspects(self, call: Call, _: None) -> set[str]:
         return self._watch.suspects
+
+    async def _handle_subscribers(self, call: Call, _: None) -> set[int]:
+        if self.name in self._watch.suspects or not self._replica_view.has_majority():
+            raise UnavailableError(f"{self.name} could not lead its subscribers")
+        return set(self._subscriptions.connected)
 
     async def _handle_revoke(self, call: Call, workers: set[int]) -> bool:
         leader = self._get_leader()

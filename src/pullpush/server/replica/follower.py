@@ -26,6 +26,7 @@ from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS, Introductions
 from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
+from pullpush.server.replica.stored_failure import StoredFailure
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
 from pullpush.server.stored_replicas import StoredReplicas, check_copied_directories
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
@@ -80,6 +81,8 @@ class Follower:
         self._sqlite_problem: str | None = None
         self.damage: str | None = None
         self._failure: RunFailure | None = None
+        self._stored_failure = StoredFailure(self._store.directory)
+        self._ready_at = 0.0
         self._adopted_membership: AdoptedMembership | None = None
 
     def get_status(self) -> ReplicaStatus:
@@ -102,6 +105,7 @@ class Follower:
             revoked=self.decisions.revoked,
             log_id=self._log_id,
             failure=self._failure,
+            ready_seconds=time.monotonic() - self._ready_at if self.is_ready else 0.0,
             adopted_membership=self._adopted_membership,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
@@ -124,6 +128,8 @@ class Follower:
 
     def adopt_failure(self, failure: RunFailure) -> None:
         """Keeps `failure` until all replicas stop."""
+        if failure != self._failure:
+            self._stored_failure.write_failure(failure)
         self._failure = failure
         self._write_volatile_state()
 
@@ -217,7 +223,7 @@ class Follower:
         except UnavailableError as error:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
         await self._fetch_rule_state(view)
-        if failure := view.find_failure(chain.head):
+        if failure := view.find_failure(chain.head) or self._stored_failure.find_inherited_failure(view):
             self.adopt_failure(failure)
         if view.adopted_membership:
             self.adopt_membership(view.adopted_membership)
@@ -243,6 +249,8 @@ class Follower:
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
+        self._ready_at = time.monotonic()
+        self._stored_failure.write_failure(self._failure)
         self._write_volatile_state()
         self.problem = None
         chain.changed.notify()

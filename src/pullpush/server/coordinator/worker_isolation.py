@@ -1,0 +1,59 @@
+"""Detects that the workers reach another coordinator, but not this one. See journal/hang-193-unreachable-leader.md."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Callable, Set
+
+from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.config import Config
+from pullpush.protocol import routes
+from pullpush.server.commit_log.interface import LEASE_SECONDS
+from pullpush.transport.client import WEBSOCKET_PING_SECONDS
+from pullpush.transport.service import Service
+
+ISOLATION_SECONDS = 2 * WEBSOCKET_PING_SECONDS
+"""By then, every coordinator has dropped the subscriptions of workers that reach none."""
+_POLL_SECONDS = 1.0
+
+
+def is_peer_preferable(config: Config, own_workers: Set[int], peer_workers: Set[int], revoked: Set[int]) -> bool:
+    """Returns whether only the peer has a quorum of workers, and more than f of its workers are absent here."""
+    workers = set(range(config.worker_count)) - revoked
+    own_workers, peer_workers = workers & own_workers, workers & peer_workers
+    return (
+        len(own_workers) < config.quorum <= len(peer_workers)
+        and len(peer_workers - own_workers) > config.byzantine_count
+    )
+
+
+class WorkerIsolation:
+    """`subscribed` is a live view of the workers that are connected to this coordinator."""
+
+    def __init__(self, service: Service, subscribed: Set[int], get_revoked: Callable[[], Set[int]]) -> None:
+        self._service = service
+        self._subscribed = subscribed
+        self._get_revoked = get_revoked
+        self._detected_at = math.inf
+
+    @property
+    def is_isolated(self) -> bool:
+        """Whether some peer has been preferable for ISOLATION_SECONDS."""
+        return time.monotonic() > self._detected_at + ISOLATION_SECONDS
+
+    async def run(self) -> None:
+        """Never returns."""
+        while True:
+            names = {peer.name for peer in self._service.config.get_servers("coordinator")} - {self._service.name}
+            is_detected = any(await asyncio.gather(*map(self._compare_with_peer, names)))
+            self._detected_at = min(self._detected_at, time.monotonic()) if is_detected else math.inf
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _compare_with_peer(self, name: str) -> bool:
+        config, revoked = self._service.config, self._get_revoked()
+        if len(self._subscribed - revoked) < config.quorum:
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                workers = await self._service.transport.call(name, routes.SUBSCRIBERS, None, idle_seconds=LEASE_SECONDS)
+                return is_peer_preferable(config, self._subscribed, workers, revoked)
+        return False
