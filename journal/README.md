@@ -72,6 +72,10 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-28: servers without their data directory started the run again](loss-28-missing-data-directory.md)
 - [LOSS-29: a replaced host answered for its replacement](loss-29-replaced-replica-answers.md)
 - [LOSS-30: an edit that replaced every replica started the run again](loss-30-unlisted-rounds.md)
+- [LOSS-31: an outdated head marker outvoted a newer one](loss-31-outdated-marker.md)
+- [LOSS-32: a first host that kept only an etcd member did not stop a second round 0](loss-32-etcd-only-host.md)
+- [LOSS-33: moved replicas replaced rounds although `init` had said that they wait](loss-33-moved-replicas.md)
+- [LOSS-40: head markers were compared across unordered generations](loss-40-marker-of-another-resume.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
 - [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
@@ -80,6 +84,7 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-6: a tensor that one worker trains never changed](accuracy-6-tensor-of-one-worker.md)
 - [ACCURACY-7 and 9: colluding attackers](accuracy-7-collusion.md)
 - [ACCURACY-8: attackers with a dominant shard destroyed the model](accuracy-8-largest-shards.md)
+- [ACCURACY-13: classes on at most f workers](accuracy-13-classes-of-few-workers.md)
 - [ACCURACY-15: adaptive optimizers under skew, and rare embedding rows](accuracy-15-adaptive-optimizers.md)
 - [ACCURACY-16: the outer gain ignored a dominant shard](accuracy-16-dominant-shard.md)
 - [ACCURACY-17: a restart near the end exported a worse model](accuracy-17-late-restart.md)
@@ -91,8 +96,12 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-24: a small last batch widened the window for good](accuracy-24-small-last-batch.md)
 - [ACCURACY-25: one large input column made the others look dead](accuracy-25-small-features.md)
 - [ACCURACY-26: Adam lost its steps for rare features](accuracy-26-adam-rare-features.md)
-- [ACCURACY-27: with f = 0, a warm start never learns one worker's new class](accuracy-27-new-class-of-one-worker.md)
+- [ACCURACY-27 and 40: a warm start never learned a new class of a few workers](accuracy-27-new-class-of-one-worker.md)
 - [ACCURACY-30: a small fleet lost its honest dominant shard](accuracy-30-honest-dominant-shard.md)
+- [ACCURACY-31: the bound on Adam's step slowed ADOPT](accuracy-31-adopt.md)
+- [ACCURACY-41: a flipped bit in one aggregator's sketch seed went undetected](accuracy-41-damaged-sketch-seed.md)
+- [ACCURACY-42: a higher `max_shard_weight` exempted noise from its test](accuracy-42-noise-under-a-higher-cap.md)
+- [ACCURACY-45: above 64 workers, the buffers' median was biased downward](accuracy-45-summary-bias.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -175,6 +184,34 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-105: a BatchNorm layer of a minority never got statistics](wrong-105-minority-layer.md)
 - [WRONG-106: `set_epoch` missed the sampler inside `sampler=BatchSampler(...)`](wrong-106-nested-sampler.md)
 - [WRONG-107: the capture's variables overrode a wrapper's defaults](wrong-107-capture-environment.md)
+- [WRONG-108: NaN stayed in an optimizer's parameter groups](wrong-108-group-state.md)
+- [WRONG-109: `export` gave a model that remained from another archive](wrong-109-overlaid-archives.md)
+- [WRONG-110: `run` resumed a dated backup](wrong-110-dated-backup.md)
+- [WRONG-111: the next night's command exported the last night's model](wrong-111-pending-export-after-deadline.md)
+- [WRONG-112: `check` judged a site's loss by the wrong quorum](wrong-112-check-quorum.md)
+- [WRONG-113: count columns beside a ReLU branch were taken for dead channels](wrong-113-count-columns.md)
+- [WRONG-114: a backbone that was unfrozen later kept buffers that did not fit](wrong-114-unfrozen-backbone.md)
+- [WRONG-115: `status` omitted a removed replica that the run still counted](wrong-115-removed-replica.md)
+- [WRONG-116: a validation in every few rounds made a run miss `finish_by`](wrong-116-periodic-validation.md)
+- [WRONG-117: `check` passed although the rounds did not fit on a shared file system](wrong-117-shared-file-system.md)
+- [WRONG-118: a resumed run ignored a changed unseeded buffer](wrong-118-unseeded-buffer.md)
+- [WRONG-119: readers took the old files under a mount point for the head](wrong-119-stale-mount-point.md)
+- [WRONG-120: a warm start noticed a misfit only in the first registered layer](wrong-120-reinitialized-layers.md)
+- [WRONG-121: `verify` passed a backup with one of three replicas](wrong-121-partial-backup.md)
+- [WRONG-122: a run counted as failed while its repeated command compared the initial model](wrong-122-failed-during-resumption.md)
+- [WRONG-123: a site that was added late and never delivered only caused a warning](wrong-123-late-site.md)
+- [WRONG-124: a recovering leader reported no revoked and no connected workers](wrong-124-status-during-recovery.md)
+- [WRONG-130: a failure returned after all replicas had stopped](wrong-130-ended-failure.md)
+- [WRONG-131: `resume` reported success although no round could commit](wrong-131-resume-on-one-host.md)
+- [WRONG-140: `archive` copied an edit that the run had ignored](wrong-140-ignored-edit-in-archive.md)
+- [WRONG-141: `workers` killed an evaluation after training, and exited with 0](wrong-141-killed-post-processing.md)
+- [WRONG-160: a late restart ruined BatchNorm on inputs with a large mean](wrong-160-restart-off-center.md)
+- [WRONG-170: a failed run was exported after an interrupted retry](wrong-170-interrupted-retry.md)
+- [WRONG-171: `check` counted a revoked worker until the next commit](wrong-171-check-unrecorded-revocation.md)
+- [WRONG-172: an interrupted `get_model` damaged the next call's model](wrong-172-interrupted-get-model.md)
+- [WRONG-173: a new run's `wait` exported the previous run's model](wrong-173-bundle-over-running-server.md)
+- [WRONG-174: `pullpush_left_out_workers` was 0 while all servers were down](wrong-174-left-out-metric.md)
+- [WRONG-180: a run's failure was forgotten although one replica never stopped](wrong-180-forgotten-failure.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -190,6 +227,9 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-13: two more edits moved a revocation to another machine](security-13-ignored-bundles.md)
 - [SECURITY-14: replacing a worker host during a run moved a later revocation](security-14-shift-during-a-run.md)
 - [SECURITY-15: a bundle as a template readmitted a revoked worker](security-15-bundle-as-template.md)
+- [SECURITY-16: a link or a saved version as a template readmitted a revoked worker](security-16-linked-template.md)
+- [SECURITY-20: a run that was restored from its archive readmitted a revoked worker](security-20-restored-archive.md)
+- [SECURITY-25: a reset etcd cluster lacked the revocations](security-25-revocation-after-reset.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
@@ -274,6 +314,25 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-120: a decay toward the initial weights was refused](hang-120-decay-toward-anchor.md)
 - [HANG-121: the comparison of a stream's epochs destroyed its state](hang-121-probed-stream.md)
 - [HANG-130: a data cache or reordered draws blocked the resumption](hang-130-refused-resumptions.md)
+- [HANG-131: `init --template` refused the operator's own cluster file](hang-131-operator-on-a-host.md)
+- [HANG-132: one divergence disabled a worker with a gradient scaler](hang-132-collapsed-scale.md)
+- [HANG-133: a loop that skips non-finite losses never recovered](hang-133-finite-divergence.md)
+- [HANG-134: a restarted worker deadlocked on its stream's lock, or closed its generator](hang-134-probed-epochs.md)
+- [HANG-135: `train.sbatch` did not resume after an edit of the cluster file](hang-135-resubmitted-job.md)
+- [HANG-136: an aggregator that only the servers reached stopped the run](hang-136-unreachable-aggregator.md)
+- [HANG-137: a worker downloaded a given-up round forever](hang-137-given-up-download.md)
+- [HANG-138: an aggregator that restarted with an edited `rounds` stopped a one-site run](hang-138-flapping-aggregator.md)
+- [HANG-139: the leader dropped the uploads of workers added during a sealed round](hang-139-added-workers-receipts.md)
+- [HANG-140: compiled BatchNorm failed on older releases of torch](hang-140-older-torch.md)
+- [HANG-141: a template for new server hosts waited for an operator](hang-141-template-for-new-hosts.md)
+- [HANG-150: one full disk kept all replicas from starting](hang-150-load-on-full-disk.md)
+- [HANG-180: a running worker never contributed again after its `site` was edited](hang-180-changed-site.md)
+- [HANG-181: `stop` left the servers running after an edit of `data_directory` or the host's name](hang-181-stop-after-edit.md)
+- [HANG-182: the exporter exited at a stopped run's damaged record](hang-182-exporter-damaged-record.md)
+- [HANG-190: a sealed change of the replicas outlasted its edit](hang-190-reverted-replica-change.md)
+- [HANG-191: workers followed the leader of a replaced etcd cluster](hang-191-epoch-after-reset.md)
+- [HANG-192: a killed worker's late upload displaced its successor's slice](hang-192-late-duplicate.md)
+- [HANG-193: a leader that the workers could not reach never yielded](hang-193-unreachable-leader.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
@@ -289,6 +348,8 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-26: `get_head` raised IndexError when a record vanished](other-26-vanished-record.md)
 - [OTHER-27: infinity stayed in Adam's state](other-27-infinite-state.md)
 - [OTHER-28: a coordinator logged a traceback for a reset handshake](other-28-abandoned-handshake.md)
+- [OTHER-45: concurrent `archive` commands exited with 2](other-45-concurrent-archive.md)
+- [OTHER-50: pruning during a run raised a bare KeyError](other-50-pruning.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)

@@ -12,6 +12,7 @@ but a checkpointed one silently got other weights.
 
 **What stays open.** On 2.5.0, 2.6.0, 2.7.0 and 2.8.0, a checkpoint inside the compiled function gives running means up to 0.02 from the expected ones, probably because the recomputation counts the batch again.
 `torch.export.unflatten` itself fails on one test's model before 2.8, and one test reached the limit of recompilations on 2.8.
+With 2.5.0 and the other lowest versions, 2,327 tests passed and three failed: that of `unflatten`, one where a compiled optimizer step is compiled again in round 2, and an accuracy limit, by 0.1 points.
 
 **Cost.** Users of torch 2.4 must upgrade it.
 

@@ -5,7 +5,7 @@
 **Cause.** The leader took the median of nine rounds, which has no pause that a minority of them has. [WRONG-47](wrong-47-pauses-and-finish-by.md) covered only a pause in most rounds.
 
 **Fix.** The leader adds the paused time per step since the ninth last long pause, and reserves the time of one more. Each pause counts with at most the length of the third longest,
-so two outages change nothing.
+so two outages change nothing. The retester read that three early outages would keep their reserve for 1,000 rounds, so pauses no longer count after twice their longest interval without one.
 
 **Attempts.** On a simulated clock, with six periods, by round and by step, and 60 to 99% of the time that the run needs, these of 480 runs missed the deadline:
 

@@ -62,3 +62,9 @@ def test_two_outages_of_the_workers_are_not_taken_for_the_pace(monkeypatch):
 def test_late_run_with_three_long_pauses_finishes_in_time(monkeypatch):
     _, seconds = simulate_run(monkeypatch, 200, 270, lambda counts: 50.0 * (len(counts) % 40 == 0))
     assert seconds < 270
+
+
+def test_pauses_that_have_ceased_reserve_no_time():
+    pauses = [pacing.RoundPause(600.0 * (index in (4, 9, 14)), LOCAL_STEPS) for index in range(40)]
+    assert pacing.estimate_periodic_pauses(pauses[:20])[0] == 600
+    assert pacing.estimate_periodic_pauses(pauses) == (0, 0)

@@ -1,6 +1,7 @@
 """Fits the rest of the schedule into the time until `finish_by`. See journal/finish-by.md."""
 
 import heapq
+import itertools
 import math
 import statistics
 import time
@@ -73,6 +74,11 @@ def estimate_periodic_pauses(pauses: Sequence[RoundPause]) -> tuple[float, float
         return 0.0, 0.0
     recurring_seconds = heapq.nlargest(MIN_COST_COUNT_TO_SKIP, (pause.seconds for pause in pauses))[-1]
     indices = [index for index, pause in enumerate(pauses) if pause.seconds >= recurring_seconds / 2]
+    total_steps = list(itertools.accumulate(pause.step_count for pause in pauses))
+    pause_steps = [0, *(total_steps[index] for index in indices)]
+    longest_interval = max(end - start for start, end in itertools.pairwise(pause_steps))
+    if total_steps[-1] - pause_steps[-1] > 2 * longest_interval:  # The pauses have ceased.
+        return 0.0, 0.0
     window = pauses[indices[-COST_WINDOW_SIZE] + 1 :] if len(indices) >= COST_WINDOW_SIZE else pauses
     total_seconds = sum(min(pause.seconds, recurring_seconds) for pause in window)
     mean_seconds = total_seconds / sum(pause.step_count for pause in window)
