@@ -17,17 +17,18 @@ Attackers there gain what they could already get by imitating one honest worker.
 |---|--:|--:|
 | The rule of 0.2.0 | 76.7 | 75.0 |
 | The rule of 0.2.1 (seeds 0 to 2) | 75.5 | 73.4 |
-| Fixed | 78.1 | 76.9 |
+| With that support from round 1 | 78.1 | 76.9 |
+| **Faded in over rounds 60 to 100** ([why](accuracy-45-early-support.md); seeds 0 to 5) | 77.6 | 77.1 |
 | `mean` (seeds 0 to 2) | 79.0 | 78.6 |
 
-On real processes, the case of ACCURACY-1 gave 79.1, against 79.4 under `mean`.
+On real processes, the case of ACCURACY-1 gave 79.1, against 79.4 under `mean`, before the fade was added.
 
 ## A regression of 0.2.1
 
 The retester of the rule saw the only holder of two classes among ten workers lose more than under 0.2.0. In six real runs each, those classes ended at 3% on average, against 11%.
 Three recorded runs, replayed through both rules, gave the same recorded weights, but not the same weights per tensor: ACCURACY-2's test of cosines also took the holder's weight in large tensors.
-It now skips a tensor with over a quarter of the norm, unless the shard has over 1.1 times the mean weight. That restores the simulated figures of 0.2.0, and `long-tail` on seeds 0 to 5 goes from 88.21 to 88.26, as under 0.2.0.
-Skipping it for large shards too made their constant shift cost 0.35 points more, and failed a test. The classes are lost under every version.
+Skipping large tensors restored the figures of 0.2.0, but **was undone**, since it reopened an attack ([ACCURACY-44](accuracy-44-large-tensor.md)).
+So that cost stays: the classes are lost under every version, and `long-tail` has 88.21 against 88.26 on seeds 0 to 5.
 
 ## Failed attempts
 
@@ -48,4 +49,4 @@ If most workers are alike, at most f holders of a class deviate just as f attack
 
 ## Tests
 
-`test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters` and `test_repeated_direction_in_a_large_tensor_is_left_to_the_group_filter`.
+`test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters`.

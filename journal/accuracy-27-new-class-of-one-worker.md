@@ -6,7 +6,7 @@ The fixer of the rule found the same with f + 1 holders in larger fleets (ACCURA
 **Cause.** Two limits of the clip are stricter than f attackers require: 1.25 times the second largest norm with f = 0, and 4 times the median norm.
 The other workers have converged, so the holders kept 1 to 20% of their weight.
 
-**Fix.** `algorithm/rules/new_data.py` triples those limits in each round for a worker whose first updates are long and unrelated to the others'. It stops once an update does not repeat its direction or
+**Fix of ACCURACY-40.** With f of 1 or more, `algorithm/rules/new_data.py` triples those limits in each round for a worker whose first updates are long and unrelated to the others'. It stops once an update does not repeat its direction or
 the others oppose it, and the weight gained is bounded by how much shorter the updates have become. The limit for f attackers is never exceeded.
 
 | Accuracy of the new class after 20 rounds | Before | After | `mean` |
@@ -17,14 +17,14 @@ the others oppose it, and the weight gained is bounded by how much shorter the u
 | Simulated, three holders of 20 with skewed labels | 7.5 | 98.5 | 99.5 |
 | Simulated, one holder of 4, with the class in 2% of its data | 0.1 | 37.9 | 89.9 |
 
-Simulations are means of four seeds.
+Simulations are means of four seeds. The rows with one holder are those of a version that also applied with f = 0. **It was undone**, because one broken worker then destroyed the model ([ACCURACY-43](accuracy-43-relaxed-clip.md)).
 
 **Failed attempts.** Doubling the limit was too slow for 20 rounds: 81 and not 88 with nine workers. Testing only a worker's first update failed in two real runs of three with ten workers,
 since a holder can take a tenth of its steps in round 1. Any of the first three now counts.
 
-**Cost.** With f = 0, a machine that is broken from its first round on gets its full weight for some rounds. With four simulated workers, flipped labels cost 1.2 points more than before, a reversed
-tenfold update 3, and a worker that sends a zero model 7. A machine that breaks later is clipped as before. The rule's state grows by 1 KB per worker; older states continue.
+**Cost.** More than f machines that are broken alike from their first rounds can pass the limit of 4 times the median; that was not measured. The rule's state grows by 1 KB per worker; older states continue.
 
-**Still open.** A class is learned two to six rounds late, and noisy updates end the relaxation early, as in the last row. An update of over 200 times the limit stays clipped, since it can be as long as the model.
+**Still open.** ACCURACY-27 is unchanged. An untried fix bounds the length that a worker gains by a fraction of the model's norm, which the rule does not receive today.
+For ACCURACY-40, an update of over 200 times the limit stays clipped.
 
-**Tests.** tests/algorithm/test_new_data.py, which has an expected failure for that limit.
+**Tests.** tests/algorithm/test_new_data.py, which has an expected failure for that limit. `test_new_class_of_one_worker_keeps_its_weight_if_f_is_zero` is expected to fail too.

@@ -4,13 +4,13 @@
 
 | Id | Trigger | Worst measured loss, in points |
 |---|---|---|
-| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 27 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
-| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 14 more than their absence, and 46 if one has two thirds of the data, with the current rule |
+| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 39 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
+| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 16 more than their absence, and 32 if one has two thirds of the data, with the current rule |
 | [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
-| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. With two classes per worker, the rule ends up to 8 behind `mean`. |
+| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`. |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs |
 | ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
 | [ACCURACY-17](accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
@@ -27,4 +27,4 @@ Each is a short search over settings and constants, in single simulations of tha
 | ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. A limit of at least 1.5 times the (f + 1)-th largest worker's projection changed four seeds by -4.0 to 2.7 points, and gave attackers up to 16. |
 | ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 
-The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 and 36 to report it.
+The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to 40 to report it.

@@ -3,7 +3,6 @@
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from harness.sketch_fleet import Fleet
 from pullpush.algorithm.linear_algebra import normalize_rows
@@ -82,11 +81,11 @@ def test_sketches_that_understate_one_of_equal_tensors_cost_no_weight():
     np.testing.assert_allclose(result.weights[:, -1], result.weight_fractions / result.weight_fractions.sum(), 1e-5)
 
 
-def test_repeated_direction_in_a_large_tensor_is_left_to_the_group_filter():
-    """ACCURACY-13"""
+def test_shift_of_a_large_tensor_loses_its_weight_in_round_3():
+    """ACCURACY-44"""
     fleet = Fleet(20)
-    for _ in range(5):
+    for _ in range(3):
         sketches = fleet.generator.standard_normal((20, 2, TENSOR_SKETCH_SIZE), np.float32)
         sketches[0, -1] = 1
         result = fleet.compute_weights(fleet.draw_sketches(), tensor_sketches=sketches, squared_norms=np.ones((20, 2)))
-        assert result.weights[0, -1] == pytest.approx(result.weights[0, 0])
+    assert result.weights[0, -1] < 0.02 * result.weights[0, 0]

@@ -274,14 +274,22 @@ def test_one_scaled_update_is_clipped_if_f_is_zero():
     assert fleet.compute_weights(fleet.draw_sketches() * [[100], [1], [1], [1]]).weight_fractions[0] < 0.015
 
 
-@pytest.mark.parametrize(("cluster_count", "weight_range"), [(10, (0.97, 1)), (1, (0, 0.1))])
+@pytest.mark.parametrize(("cluster_count", "weight_range"), [(10, (0.88, 1)), (1, (0, 0.1))])
 def test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters(cluster_count, weight_range):
     """ACCURACY-13. The model follows the bias of the first cluster."""
     fleet = Fleet(40)
     biases = np.repeat(fleet.draw_sketches(10) * (np.arange(10) < cluster_count)[:, None], 4, axis=0)
     biases += 0.05 * biases[0] - biases.mean(axis=0) + 0.3 * fleet.draw_sketches(1)
-    weights = [fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[:4] for _ in range(40)]
-    assert weight_range[0] <= np.mean(weights[30:]) <= weight_range[1]
+    weights = [fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[:4] for _ in range(200)]
+    assert np.mean(weights[10:40]) < 0.84  # ACCURACY-45: the first rounds have no such support.
+    assert weight_range[0] <= np.mean(weights[150:]) <= weight_range[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-27: the only holder of a new class is clipped")
+def test_new_class_of_one_worker_keeps_its_weight_if_f_is_zero():
+    fleet = Fleet(4)
+    biases = fleet.draw_sketches(1) * [[15], [0], [0], [0]]
+    assert max(fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[0] for _ in range(20)) > 0.5
 
 
 def get_tensor_weights(edit_tensor_sketches, tensor_count=161):

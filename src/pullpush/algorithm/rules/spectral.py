@@ -53,6 +53,8 @@ three times the usual bias, until the model has learned it."""
 SUPPORT_WARMUP_RANGE = (0.6, 0.9)
 """The capped fraction of the f largest weights at which none and all of that is added. With shards that are exempt from
 the cap, attackers could use it to destroy the model in the first rounds."""
+FRAGMENTATION_ROUND_RANGE = (60, 100)
+"""The rounds over which the support of a fragmented fleet fades in. Earlier, attackers would get the warm-up too."""
 MIN_WEIGHT_FRACTION = 0.02
 """Below this fraction of its nominal weight, a contribution gets no weight at all."""
 
@@ -114,7 +116,9 @@ def _clip_norms(inputs: RuleInputs, state: FilterState, byzantine_count: int) ->
     # A sketch cannot follow a factor on one tensor, so a tensor's excess beyond the slack scales the whole update.
     factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
     max_factors = np.minimum(factors, _get_clip_factors(norms, NORM_CLIP_FACTOR * np.sort(norms)[rank]))
-    factors = relax_clip_factors(state, inputs, np.minimum(factors, _get_clip_factors(norms, limit)), max_factors)
+    factors = np.minimum(factors, _get_clip_factors(norms, limit))
+    if rank < -1:  # With f = 0, `max_factors` limit nothing, and one broken worker could destroy the model.
+        factors = relax_clip_factors(state, inputs, factors, max_factors)
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
@@ -175,6 +179,7 @@ def _compute_trust(
     totals = np.split(rows[:, :-1], len(DEVIATION_SUM_DECAYS), axis=1)
     is_minority = find_minorities(totals[0], directions, group_size)
     fragmentation = compute_fragmentation(totals[0], group_size)
+    fragmentation *= float(np.interp(state.aggregate_count, FRAGMENTATION_ROUND_RANGE, [0, 1]))
     is_tested = is_sealed & ~is_minority
     if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
         is_tested = is_sealed

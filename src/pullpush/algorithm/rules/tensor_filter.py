@@ -29,10 +29,6 @@ MIN_SINGLE_COSINE = 0.8
 VISIBLE_SHARE = 0.18
 """Above this share of a deviation's norm, the group filter sees a tensor, and the limit grows with the share squared.
 A tight limit on large tensors would lose rare classes."""
-MAX_COSINE_SQUARED_SHARE = 0.06
-"""A tensor with more of the squared norm has no test of cosines. The holder of a rare class repeats a direction too."""
-LARGE_SHARD_RATIO = 1.1
-"""A shard above this multiple of the mean weight has that test in every tensor, since its shifts do the most harm."""
 _MIN_COSINE_DISTANCE = 0.05  # In a tensor with one value, honest cosines reach 1.
 _MAX_SHARE_ERROR = 4.0  # Exact norms include the mean update, so a larger difference is not the sketch's error.
 _MIN_TRUST = 0.01
@@ -100,8 +96,6 @@ def filter_tensors(
     exact_squares = np.sort(inputs.squared_norms * clip_factors**2, axis=0)[-group_size - 1] + 1e-100
     squared_shares, exact_shares = (np.bincount(sum_indices, row) / row.sum() for row in (scales**2, exact_squares))
     squared_shares = np.clip(exact_shares, squared_shares, _MAX_SHARE_ERROR * squared_shares)
-    is_ordinary_shard = inputs.shard_weights <= LARGE_SHARD_RATIO * inputs.shard_weights.mean()
-    ceilings[np.outer(is_ordinary_shard, squared_shares > MAX_COSINE_SQUARED_SHARE)] = 1
     limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
     is_noise = (cosines < MAX_NOISE_COSINE) & (norms[workers] < NOISE_SUM_FACTOR * limits)
     is_noise &= state.aggregate_count >= 2 * COSINE_ROUND_COUNT
