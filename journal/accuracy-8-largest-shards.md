@@ -78,7 +78,7 @@ The new tests are in tests/algorithm/test_opposition.py and test_dominant_shards
 ## The exemption that came back
 
 That shard's persistence reached 1.5 in round 20, which removed half of its exemption. The model then followed it less, the persistence fell, and by round 100 the shard had all of its weight again.
-A loss for persistence now counts six times its square, and the part above 1 delays the recovery. With 20 workers on seed 3, the demo's `label-flip` leaves 51.0 and not 8.4, against 53.0 for absence.
+A loss of over a third for persistence now counts six times its square, and the part above 1 delays the recovery. With 20 workers on seed 3, the demo's `label-flip` leaves 51.0 and not 8.4, against 53.0 for absence. Three times the square still left 8.3.
 `test_dominant_shard_with_persistent_deviations_does_not_regain_its_weight` shows it.
 
 A stronger variant treated the loss for the component along the displacement in the same way. It also raised `targeted-label-flip` on seed 9 from 59.5 to 70.0, and changed 48 honest runs with a dominant shard by -0.5 to 0.4 points.

@@ -43,6 +43,8 @@ shard with too little weight persist too, but the model does not follow them."""
 MAX_PERSISTENCE_LOSS = 6.0
 """Multiplies the square of the first loss. The part above 1 delays the recovery: the model no longer follows a capped
 shard, so the evidence against it fades although it has not changed."""
+MIN_LASTING_LOSS = 1 / 3
+"""A smaller loss is not multiplied."""
 MAX_PROJECTION_SHARE = 0.13
 """Times the square root of f, this is the largest share of the weight at which an honest shard stays within the group
 filter's limit along the model's displacements."""
@@ -101,7 +103,7 @@ def _compute_persistence_losses(state: FilterState, workers: Indices, unit_devia
     norm_losses = np.interp(persistences - allowance, PERSISTENCE_RANGE, [0, 1])
     component_losses = np.interp(persistences * cosines - allowance, COMPONENT_RANGE, [0, 1])
     scales = np.interp(cosines, DISPLACEMENT_COSINE_RANGE, [0, 1])
-    lasting_losses = MAX_PERSISTENCE_LOSS * (scales * norm_losses) ** 2
+    lasting_losses = MAX_PERSISTENCE_LOSS * (scales * norm_losses) ** 2 * (scales * norm_losses > MIN_LASTING_LOSS)
     losses: Doubles = np.maximum(scales * np.maximum(norm_losses, component_losses), lasting_losses)
     return losses
 
