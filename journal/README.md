@@ -101,7 +101,10 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-31: the bound on Adam's step slowed ADOPT](accuracy-31-adopt.md)
 - [ACCURACY-41: a flipped bit in one aggregator's sketch seed went undetected](accuracy-41-damaged-sketch-seed.md)
 - [ACCURACY-42: a higher `max_shard_weight` exempted noise from its test](accuracy-42-noise-under-a-higher-cap.md)
+- [ACCURACY-43: with f = 0, one broken worker passed the relaxed clip](accuracy-43-relaxed-clip.md)
+- [ACCURACY-44: a shrinking first layer passed the filter again](accuracy-44-large-tensor.md)
 - [ACCURACY-45: above 64 workers, the buffers' median was biased downward](accuracy-45-summary-bias.md)
+- [ACCURACY-49: with sorted shards, a short run no longer filtered `shrink`](accuracy-49-early-support.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -325,6 +328,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-139: the leader dropped the uploads of workers added during a sealed round](hang-139-added-workers-receipts.md)
 - [HANG-140: compiled BatchNorm failed on older releases of torch](hang-140-older-torch.md)
 - [HANG-141: a template for new server hosts waited for an operator](hang-141-template-for-new-hosts.md)
+- [HANG-142: a restart ran a stream's cleanup code](hang-142-stream-cleanup.md)
 - [HANG-150: one full disk kept all replicas from starting](hang-150-load-on-full-disk.md)
 - [HANG-180: a running worker never contributed again after its `site` was edited](hang-180-changed-site.md)
 - [HANG-181: `stop` left the servers running after an edit of `data_directory` or the host's name](hang-181-stop-after-edit.md)

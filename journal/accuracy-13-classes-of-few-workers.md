@@ -18,7 +18,7 @@ Attackers there gain what they could already get by imitating one honest worker.
 | The rule of 0.2.0 | 76.7 | 75.0 |
 | The rule of 0.2.1 (seeds 0 to 2) | 75.5 | 73.4 |
 | With that support from round 1 | 78.1 | 76.9 |
-| **Faded in over rounds 60 to 100** ([why](accuracy-45-early-support.md); seeds 0 to 5) | 77.6 | 77.1 |
+| **Faded in over rounds 60 to 100** ([why](accuracy-49-early-support.md); seeds 0 to 5) | 77.6 | 77.1 |
 | `mean` (seeds 0 to 2) | 79.0 | 78.6 |
 
 On real processes, the case of ACCURACY-1 gave 79.1, against 79.4 under `mean`, before the fade was added.

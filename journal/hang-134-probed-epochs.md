@@ -16,4 +16,4 @@ Storing the first batch's fingerprint on disk would not help a replaced host.
 **Cost.** After round 1, each call of `iterate` on a delegating stream scans Python's objects a few times. An epoch that both holds a lock and stores its own generator or file in an attribute,
 and delegates to it, is still kept, and blocks the next.
 
-**Test.** The last three tests of tests/pytorch/test_batches.py.
+**Test.** `test_restart_*` in tests/pytorch/test_batches.py.

@@ -281,7 +281,7 @@ def test_bias_of_f_workers_is_supported_only_if_most_workers_form_such_clusters(
     biases = np.repeat(fleet.draw_sketches(10) * (np.arange(10) < cluster_count)[:, None], 4, axis=0)
     biases += 0.05 * biases[0] - biases.mean(axis=0) + 0.3 * fleet.draw_sketches(1)
     weights = [fleet.compute_weights(fleet.draw_sketches() + biases).weight_fractions[:4] for _ in range(200)]
-    assert np.mean(weights[10:40]) < 0.84  # ACCURACY-45: the first rounds have no such support.
+    assert np.mean(weights[10:40]) < 0.84  # ACCURACY-49: the first rounds have no such support.
     assert weight_range[0] <= np.mean(weights[150:]) <= weight_range[1]
 
 

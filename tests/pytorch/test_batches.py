@@ -336,3 +336,32 @@ def test_restart_does_not_close_a_generator_that_an_epoch_has_stored(is_recreate
             yield from self.samples
 
     assert take_values(DataLoader(LazyStream(), 10), 5, batch_count=10) == VALUES[expected_start:][:100]
+
+
+def test_restart_does_not_run_the_cleanup_of_an_epoch_that_reads_a_stored_generator():
+    """HANG-142"""
+
+    class ClosingStream(IterableDataset):
+        def __init__(self):
+            self.samples = (value for value in VALUES)
+
+        def __iter__(self):
+            try:
+                for value in self.samples:
+                    yield int(value)
+            finally:
+                self.samples.close()
+
+    assert take_values(DataLoader(ClosingStream(), 10), 5, batch_count=20) == VALUES
+
+
+def test_stream_in_fixed_order_is_skipped_although_it_also_reads_a_stored_generator():
+    class NumberedStream(IterableDataset):
+        def __init__(self):
+            self.numbers = (number for number in itertools.count())
+
+        def __iter__(self):
+            for value, _ in zip(VALUES, self.numbers, strict=False):
+                yield value
+
+    assert take_values(DataLoader(NumberedStream(), 10), 5, batch_count=1) == VALUES[50:60]

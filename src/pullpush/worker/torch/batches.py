@@ -14,7 +14,7 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.batch_fingerprint import Fingerprint, compute_fingerprint, find_equal_arrays
-from pullpush.worker.torch.stream_delegation import find_shared_delegate
+from pullpush.worker.torch.stream_delegation import find_shared_delegate, list_nested_iterators
 
 Batch = TypeVar("Batch")
 
@@ -150,6 +150,8 @@ def _resume_stream(
         if (delegate := find_shared_delegate(source)) is not None:
             delegates.append(delegate)
             kept_iterators.append(source)
+        elif not set(map(id, earlier_generators)).isdisjoint(map(id, list_nested_iterators(source))):
+            kept_iterators.append(source)  # Its cleanup code could close the generator that it reads.
         batches.extend(new_batches)
         return compute_fingerprint(new_batches)
 

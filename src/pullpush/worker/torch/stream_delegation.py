@@ -7,7 +7,7 @@ from types import FrameType, GeneratorType
 
 def find_shared_delegate(epoch: object) -> object | None:
     """Returns an iterator that dropping `epoch` would close, although an object outside its frames refers to it."""
-    iterators = _list_nested_iterators(epoch)
+    iterators = list_nested_iterators(epoch)
     for iterator in iterators:
         if isinstance(iterator, GeneratorType) and hasattr(iterator.gi_yieldfrom, "close"):
             for referrer in gc.get_referrers(iterator.gi_yieldfrom):
@@ -16,7 +16,7 @@ def find_shared_delegate(epoch: object) -> object | None:
     return None
 
 
-def _list_nested_iterators(epoch: object) -> list[object]:
+def list_nested_iterators(epoch: object) -> list[object]:
     """Returns `epoch` and the iterators that it reads from, in this process."""
     iterators = [epoch]
     for iterator in iterators:

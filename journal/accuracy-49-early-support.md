@@ -1,4 +1,4 @@
-# ACCURACY-45: with sorted shards, a short run no longer filtered `shrink`
+# ACCURACY-49: with sorted shards, a short run no longer filtered `shrink`
 
 **Found by** the retester of the rule, on real processes. In 30 rounds, two workers of 20 left 42.8%, against 49.5% under 0.2.1.
 

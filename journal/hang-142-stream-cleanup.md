@@ -1,0 +1,14 @@
+# HANG-142: a restart ran a stream's cleanup code
+
+**Found by** the retester of the tools, as a regression from [HANG-134](hang-134-probed-epochs.md). No release has it.
+A stream that reads a stored generator inside `contextlib.closing` ended a restarted worker with "gave no batch".
+
+**Cause.** Only `yield from` counted as a way to close a shared iterator, so the probed epoch was dropped.
+
+**Fix.** An epoch is also kept if it reads a generator that the dataset had stored before.
+
+**Rejected, on paper.** Going on in that epoch would replay a stream in fixed order that only takes numbers from such a generator. A test covers that.
+
+**Cost.** Such an epoch that also holds a lock blocks the next. One that closes a stored file, and does not delegate to it, is still dropped. Both were only read.
+
+**Test.** `test_restart_does_not_run_the_cleanup_*` in `tests/pytorch/test_batches.py`.
