@@ -75,6 +75,7 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-31: an outdated head marker outvoted a newer one](loss-31-outdated-marker.md)
 - [LOSS-32: a first host that kept only an etcd member did not stop a second round 0](loss-32-etcd-only-host.md)
 - [LOSS-33: moved replicas replaced rounds although `init` had said that they wait](loss-33-moved-replicas.md)
+- [LOSS-34: a moved run went on from a lagging replica](loss-34-lagging-former-host.md)
 - [LOSS-40: head markers were compared across unordered generations](loss-40-marker-of-another-resume.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)

@@ -214,3 +214,15 @@ def test_restored_replicas_wait_for_one_that_a_newer_file_on_another_host_lists(
     start_all_except(cluster, "aggregator-0")
     with Client(cluster.config.path) as client:
         check_waiting(client, "lists replica-3")
+
+
+def test_resume_continues_a_moved_run_from_a_minority_of_the_directories(cluster_file):
+    disk = cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
+    directory = max(disk.glob("replica-*"), key=lambda directory: Store(directory).find_last_round())
+    last_round = Store(directory).find_last_round()
+    bundle = move_servers(cluster_file)
+    shutil.copytree(directory, bundle / "data" / directory.name)
+    with start_bundle(bundle), Client(cluster_file, timeout_seconds=180) as client:
+        check_waiting(client, "may have rounds on")
+        client.resume(last_round)
+        assert client.get_head().round == last_round

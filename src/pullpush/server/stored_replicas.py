@@ -55,7 +55,8 @@ def check_copied_directories(config: Config, view: ReplicaView) -> None:
     if head is None or view.ready or not empty_names or view.replica_sets.intersects_every_majority(holders):
         return
     revision = ((head.membership and head.membership.file_version) or FileVersion()).revision
-    is_resumed = view.resumption.supersedes(head.generation)
+    # A stored resumption can predate the move, and the former hosts may have committed rounds after it.
+    is_resumed = any(status.is_resumed for status in view.statuses.values())
     if not is_resumed and revision < (config.run.revision or 0) and read_former_hosts(config):
         raise UnavailableError(
             f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; stop the servers and copy the "

@@ -174,7 +174,10 @@ def _write_former_hosts(config: Config) -> None:
         entries.add(())
     elif not entries and any(config.resolve_path(config.run.data_directory).glob("*/rounds/*.record")):
         entries.add((LOOPBACK,))  # `pullpush run` started it.
-    entries = set(filter(set(list_hosts(config)).isdisjoint, entries.union(read_former_hosts(config))))
+    hosts = set(list_hosts(config))
+    entries = set(filter(hosts.isdisjoint, entries))
+    # A minority of the former hosts that is listed again may have missed the last rounds.
+    entries.update(entry for entry in read_former_hosts(config) if 2 * len(hosts & set(entry)) < max(len(entry), 1))
     if entries or path.exists():
         files.write_durably(path, [msgspec.json.encode(sorted(entries))], 0o600)
 
