@@ -13,7 +13,7 @@ If that is a generator from before the epoch, the stream cannot restart, so the 
 **Rejected, on paper.** Going on in the same epoch for every shared iterator would replay a stream that stores a new generator, or rewinds a file, in each epoch.
 Storing the first batch's fingerprint on disk would not help a replaced host.
 
-**Cost.** After round 1, each call of `iterate` on a delegating stream scans Python's objects a few times. An epoch that both holds a lock and stores its own generator or file in an attribute,
+**Cost.** After round 1, each call of `iterate` on a delegating stream scans Python's objects a few times. An epoch that both holds a lock that is not an attribute, and stores its own generator or file in an attribute,
 and delegates to it, is still kept, and blocks the next.
 
 **Test.** `test_restart_*` in tests/pytorch/test_batches.py.

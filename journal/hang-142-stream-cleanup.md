@@ -5,10 +5,10 @@ A stream that reads a stored generator inside `contextlib.closing` ended a resta
 
 **Cause.** Only `yield from` counted as a way to close a shared iterator, so the probed epoch was dropped.
 
-**Fix.** An epoch is also kept if it reads a generator that the dataset had stored before.
+**Fix.** An epoch is also kept if it reads an iterator that the dataset had stored before, unless the dataset has a lock among its attributes. A first version without that exception blocked such streams.
 
 **Rejected, on paper.** Going on in that epoch would replay a stream in fixed order that only takes numbers from such a generator. A test covers that.
 
-**Cost.** Such an epoch that also holds a lock blocks the next. One that closes a stored file, and does not delegate to it, is still dropped. Both were only read.
+**Cost.** By reading, such an epoch that holds another lock blocks the next, as in 0.2.1.
 
 **Test.** `test_restart_does_not_run_the_cleanup_*` in `tests/pytorch/test_batches.py`.

@@ -12,3 +12,5 @@ Edits of the workers, the quorum and the pacing are copied, because the run may 
 **Cost.** A file with such an edit loses its comments in the archive.
 
 **Test.** `test_edit_of_fixed_settings_does_not_reach_the_archive`.
+
+**What stays open.** The retester of the tools showed that an edit of a number to `"auto"` is still copied. No fix was tried. `test_edit_of_a_fixed_setting_to_auto_*` shows it.

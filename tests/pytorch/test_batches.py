@@ -365,3 +365,17 @@ def test_stream_in_fixed_order_is_skipped_although_it_also_reads_a_stored_genera
                 yield value
 
     assert take_values(DataLoader(NumberedStream(), 10), 5, batch_count=1) == VALUES[50:60]
+
+
+def test_restart_releases_the_lock_of_an_epoch_that_reads_a_stored_generator():
+    class LockingStream(IterableDataset):
+        def __init__(self):
+            self.lock = threading.Lock()
+            self.samples = (value for value in VALUES)
+
+        def __iter__(self):
+            assert not self.lock.locked()
+            with self.lock:
+                yield from map(int, self.samples)
+
+    assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=20) == VALUES

@@ -137,21 +137,24 @@ def _resume_stream(
 ) -> Iterator[Batch] | None:
     """Skips a stream if two epochs start with the same samples. Any other may consume a queue, so it loses no batch.
 
-    An epoch that delegates to a shared iterator goes to `kept_iterators`: dropping it would close that iterator.
+    An epoch that reads a shared iterator goes to `kept_iterators`: dropping it could close that iterator.
     """
     batches: list[Batch] = []
-    earlier_generators = _list_stored_generators(components)
-    delegates = []
+    stored_iterators = {id(iterator): iterator for iterator in _list_stored_iterators(components)}
+    continued_epochs: list[Iterable[Batch]] = []
+    members = [member for part in components if not isinstance(part, DataLoader) for member in _list_members(part)]
+    has_lock = any(hasattr(type(member), "acquire") for member in members)  # A kept epoch could hold it forever.
     has_workers = any(isinstance(part, DataLoader) and part.num_workers > 0 for part in components)
 
     def read_fingerprint(source: Iterable[Batch]) -> Fingerprint:
         source = itertools.islice(source, None)
         new_batches = list(itertools.islice(source, 1))
-        if (delegate := find_shared_delegate(source)) is not None:
-            delegates.append(delegate)
+        delegate = find_shared_delegate(source)
+        if isinstance(delegate, Generator) and id(delegate) in stored_iterators:
+            continued_epochs.append(source)
+        reads_stored_iterator = not stored_iterators.keys().isdisjoint(map(id, list_nested_iterators(source)))
+        if continued_epochs or ((delegate is not None or reads_stored_iterator) and not has_lock):
             kept_iterators.append(source)
-        elif not set(map(id, earlier_generators)).isdisjoint(map(id, list_nested_iterators(source))):
-            kept_iterators.append(source)  # Its cleanup code could close the generator that it reads.
         batches.extend(new_batches)
         return compute_fingerprint(new_batches)
 
@@ -161,8 +164,8 @@ def _resume_stream(
         with _fork_generators(components) if is_first_call else contextlib.nullcontext():
             first = read_fingerprint(loader)
         # No epoch can restart an earlier generator, and a second one could wait for a lock of the first.
-        if delegates and delegates[-1] in earlier_generators:
-            return itertools.chain(batches, kept_iterators[-1])
+        if continued_epochs:
+            return itertools.chain(batches, continued_epochs[-1])
     if not batches:
         return None
     if any(callable(getattr(component, "set_epoch", None)) for component in components):
@@ -187,14 +190,14 @@ def _resume_stream(
     return _skip_stream(loader, past_step_count)
 
 
-def _list_stored_generators(components: list[Any]) -> list[object]:
-    """Returns the Python generators among the attributes of `components` and of the datasets that they wrap."""
-    parts = list(components)
+def _list_stored_iterators(components: list[Any]) -> list[object]:
+    """Returns the iterators among the attributes of `components` and of the datasets that they wrap."""
+    parts = [part for part in components if not isinstance(part, DataLoader)]
     for part in parts:
         for member in _list_members(part, IterableDataset):
-            if isinstance(member, IterableDataset | Generator) and id(member) not in map(id, parts):
+            if isinstance(member, IterableDataset | Iterator) and id(member) not in map(id, parts):
                 parts.append(member)
-    return [part for part in parts if isinstance(part, Generator)]
+    return [part for part in parts if isinstance(part, Iterator)]
 
 
 @contextlib.contextmanager
