@@ -376,6 +376,7 @@ def test_restart_releases_the_lock_of_an_epoch_that_reads_a_stored_generator():
         def __iter__(self):
             assert not self.lock.locked()
             with self.lock:
-                yield from map(int, self.samples)
+                for value in self.samples:
+                    yield int(value)
 
     assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=20) == VALUES
