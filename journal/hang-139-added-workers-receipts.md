@@ -7,3 +7,4 @@
 **Fix.** The collector refreshes it with every report and placement. A sealed attempt has its own copy. There is no cost.
 
 **Test.** `test_uploads_of_workers_added_during_a_sealed_round_count` in `tests/faults/test_overlapping_faults.py`.
+Its first version waited for exactly seven contributions, a count that lasts only until the eighth arrives, and timed out once. It now requires all eight.

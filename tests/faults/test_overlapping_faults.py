@@ -53,7 +53,7 @@ def test_uploads_of_workers_added_during_a_sealed_round_count(cluster, client):
     names = cluster.add_workers([1] * 4)
     wait_for_status(cluster, client, lambda status: status.worker_count == 8, "the leader admits the added workers")
     cluster.start("aggregator-3", *names)  # Its link causes the announcement that carries the new membership.
-    wait_for_status(cluster, client, lambda status: status.contribution_count == 7, "the added workers deliver")
+    wait_for_status(cluster, client, lambda status: status.contribution_count == 8, "the added workers deliver")
     assert client.get_head().round == status.head.round
 
 

@@ -137,6 +137,7 @@ def test_truncated_and_revoked_uploads_are_recorded(tmp_path):
 def test_duplicate_refusal_does_not_discard_a_slice_of_the_same_report():
     """HANG-32"""
     collector = mock.Mock(state=open_round(create_config()))
+    collector._term.config = collector.state.config
     collector._term.run.revoked = frozenset()
     collector._term.run.head.commit.model_hash = create_header().parent_hash
     report = AggregatorReport(

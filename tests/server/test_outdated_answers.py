@@ -70,8 +70,9 @@ def test_worker_follows_a_leader_from_before_a_resume_only_if_it_is_confirmed(cl
     assert isinstance(connection.error, IntegrityError) == is_confirmed
 
 
+@pytest.mark.parametrize("has_joined", [False, True])
 @pytest.mark.parametrize("is_given_up", [False, True])
-def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_up(cluster, is_given_up):
+def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_up(cluster, is_given_up, has_joined):
     """HANG-137"""
 
     async def answer_join(name, route, known, **options):
@@ -86,11 +87,13 @@ def test_worker_that_learns_late_of_a_resume_stops_only_if_its_round_was_given_u
             announcement = Announcement(epoch=1, generation=generation, head=record.commit, placement=Placement())
             connection._leaders = {"leader": (announcement, Mock())}
             connection._follow_leader("leader")
+            if has_joined and generation == 0:
+                await connection.join_run()
         await asyncio.sleep(0.05)
         await connection.transport.close()
         return connection.error
 
-    assert isinstance(asyncio.run(follow_leader()), IntegrityError) == is_given_up
+    assert isinstance(asyncio.run(follow_leader()), IntegrityError) == (is_given_up and has_joined)
 
 
 def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_steps(tmp_path, monkeypatch):

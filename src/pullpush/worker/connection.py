@@ -51,6 +51,7 @@ class Connection:
         self.announcement_callbacks: list[Callable[[], None]] = []
         self._leaders: dict[str, tuple[Announcement, ClientWebSocketResponse]] = {}
         self._leader_name = ""
+        self._has_joined = False
         self._confirmation: asyncio.Task[None] | None = None
         self._probes: dict[str, asyncio.Task[None]] = {}
         self.error: PullPushError | None = None
@@ -130,7 +131,7 @@ class Connection:
                 )
                 self.changed.notify()
             return
-        if previous and announcement.generation != previous.generation:
+        if self._has_joined and previous and announcement.generation != previous.generation:
             start_task(self.join_run(previous.head.id))  # Sets `error` if that round was given up.
         if previous is None or announcement.head.round > previous.head.round:
             self.opened_at = now
@@ -183,6 +184,7 @@ class Connection:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 reply = await self._call_join(self._leader_name, known)
                 if reply.commits[-1].round >= announcement.head.round:
+                    self._has_joined = True
                     return reply
             await asyncio.sleep(RETRY_SECONDS)
 
