@@ -9,6 +9,6 @@
 
 **Cost.** If all replicas restart after such a `resume`, before the empty ones have copied a round, it must be repeated.
 
-**Not tried.** By the retester's reading, one wiped former host of three that answers "no rounds" lets a moved run start at round 0.
+[LOSS-60](loss-60-wiped-former-host.md) closed a further gap.
 
 **Test.** `tests/cli/test_former_hosts.py`.

@@ -1,13 +1,23 @@
-"""LOSS-34: one lagging directory of a moved run does not end the wait for the others."""
+"""LOSS-34 and LOSS-60 to LOSS-62: an old or empty directory of a moved run does not end the wait for the others."""
 
+import contextlib
+import shutil
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from pullpush import Client, save_model
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
+from pullpush.launcher.local.ports import PortReservations
 from pullpush.server.stored_replicas import check_copied_directories, read_former_hosts
+from pullpush.storage.store import Store
+from tests.cli.commands import wait_until
+from tests.cli.test_etcd_member import TENSORS, commit_round
 from tests.cli.test_run_identity import init_options  # noqa: F401
+from tests.cli.test_unlisted_rounds import check_waiting, start_bundle
 from tests.inspection.commands import run_command
 
 # ruff: noqa: F811
@@ -43,3 +53,106 @@ def test_only_a_resume_on_the_new_hosts_ends_the_wait(moved_file):
         check_copied_directories(config, view)
     holder.is_resumed = True
     check_copied_directories(config, view)
+
+
+@contextlib.contextmanager
+def create_deployment(tmp_path, hosts):
+    """Yields the operator's cluster file. Every server has a port of its own, so it can move to any host."""
+    path = tmp_path / "night" / "cluster.toml"
+    save_model(tmp_path / "start.safetensors", TENSORS)
+    options = "--workers", "a=gpu", "--rounds", 9, "--initial-model", tmp_path / "start.safetensors"
+    run_command("init", path, "--servers", f"a={hosts}", *options)
+    with contextlib.closing(PortReservations()) as ports:
+        edit_servers(
+            path,
+            lambda spec: replace(spec, port=ports.allocate_port(), peer_port=spec.peer_port and ports.allocate_port()),
+        )
+        yield path
+
+
+def edit_servers(path, edit_server):
+    document = Config.load(path).document
+    replace(document, servers=tuple(map(edit_server, document.servers))).save(path)
+    run_command("init", path)
+
+
+def get_bundle(path, host_number):
+    return path.parent / f"bundles/127.0.0.{host_number}"
+
+
+@contextlib.contextmanager
+def start_hosts(path, *host_numbers):
+    with contextlib.ExitStack() as stack:
+        for host_number in host_numbers:
+            stack.enter_context(start_bundle(get_bundle(path, host_number)))
+        yield stack.enter_context(Client(path, timeout_seconds=180))
+
+
+def commit_on_every_replica(path, client):
+    round_number = commit_round(SimpleNamespace(config=Config.load(path)))
+    wait_until(
+        lambda: all(status and status.head_round == round_number for status in client.get_replica_statuses().values())
+    )
+    return client.get_head()
+
+
+def copy_replica_directories(path, source_number, target_number):
+    for directory in get_bundle(path, source_number).glob("data/replica-*"):
+        shutil.copytree(directory, get_bundle(path, target_number) / "data" / directory.name, dirs_exist_ok=True)
+
+
+def test_one_wiped_former_host_does_not_start_a_moved_run_again(tmp_path):
+    """LOSS-60"""
+    with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path:
+        with start_hosts(path, 2, 3, 4) as client:
+            commit_on_every_replica(path, client)
+        shutil.rmtree(get_bundle(path, 2))
+        edit_servers(path, lambda spec: spec if spec.name == "aggregator-0" else replace(spec, host=f"{spec.host}0"))
+        with start_hosts(path, 2, 20, 30, 40) as client:
+            wait_until(
+                lambda: all(status and status.has_heard_peers for status in client.get_replica_statuses().values())
+            )
+            check_waiting(client, "may have rounds on 127.0.0.3, 127.0.0.4,")
+
+
+@pytest.mark.parametrize("has_later_round", [True, False])
+def test_run_that_returns_to_its_first_host_waits_beside_its_old_directories(tmp_path, has_later_round):
+    """LOSS-61"""
+    with create_deployment(tmp_path, "127.0.0.2") as path:
+        with start_hosts(path, 2) as client:
+            head = commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.2", "127.0.0.3")
+        if has_later_round:
+            copy_replica_directories(path, 2, 3)
+            with start_hosts(path, 3) as client:
+                head = commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.3", "127.0.0.2")
+        with start_hosts(path, 2) as client:
+            check_waiting(client, "its former hosts after round 1")
+            if not has_later_round:
+                client.resume(1)
+                head = commit_on_every_replica(path, client)
+        copy_replica_directories(path, 3, 2)
+        with start_hosts(path, 2) as client:
+            assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash
+
+
+def test_resume_of_round_0_before_a_move_does_not_start_the_run_again(tmp_path):
+    """LOSS-62: the only copied directory is from a replica that stored the decision, and no round."""
+    with create_deployment(tmp_path, "127.0.0.2") as path:
+        rename_hosts(path, "127.0.0.2", "127.0.0.3")
+        with start_hosts(path, 3) as client:
+            check_waiting(client, "may have rounds on")
+            client.resume(0)
+            commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.3", "127.0.0.4")
+        directory = shutil.copytree(get_bundle(path, 3) / "data/replica-0", get_bundle(path, 4) / "data/replica-0")
+        shutil.rmtree(Store(directory).rounds_directory)
+        with start_hosts(path, 4) as client:
+            wait_until(
+                lambda: all(
+                    status and status.resumption.generation and status.has_heard_peers
+                    for status in client.get_replica_statuses().values()
+                )
+            )
+            check_waiting(client, "may have rounds on")

@@ -12,6 +12,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID
 from pullpush.protocol.membership import FileVersion
 from pullpush.protocol.messages import HostState
+from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.data_origin import get_head_marker_path, read_marked_position
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
@@ -20,6 +21,8 @@ from pullpush.transport.service import Call, Service
 
 FORMER_HOSTS_FILE_NAME = "former-hosts.json"
 """In the credentials: the replica hosts of each earlier cluster file that shares none with the current one."""
+FORMER_REVISIONS_FILE_NAME = "former-revisions.json"
+"""In the credentials: the revisions after which the run left hosts that it now uses again."""
 FORMER_HOSTS_PROBLEM = "the run may have rounds on"
 
 
@@ -44,23 +47,46 @@ def describe_former_hosts(hosts: tuple[str, ...]) -> str:
     )
 
 
+def _get_revision(head: Record) -> int:
+    return ((head.membership and head.membership.file_version) or FileVersion()).revision
+
+
+def _is_resumed_here(view: ReplicaView) -> bool:
+    """A stored resumption can predate the move, and the former hosts may have committed rounds after it."""
+    return any(status.is_resumed for status in view.statuses.values())
+
+
+def _may_predate_move(config: Config, head: Record) -> bool:
+    """Returns whether `head` may have stayed on its host while the run committed later rounds on others."""
+    if head.commit.is_final:
+        return False
+    try:
+        content = (config.credentials_directory / FORMER_REVISIONS_FILE_NAME).read_bytes()
+        return _get_revision(head) in msgspec.json.decode(content, type=list[int])
+    except FileNotFoundError:
+        return False
+    except (OSError, ValueError):
+        return True
+
+
 def check_copied_directories(config: Config, view: ReplicaView) -> None:
-    """Raises UnavailableError if the run has left its hosts since its head, and a majority of the replicas are empty.
+    """Raises UnavailableError if the run has left its hosts since its head, and most replicas have no copy from there.
 
     Call it before copying any round, after which an empty directory would look like one from a former host.
     """
     head = view.newest_head
-    empty_names = sorted(name for name, status in view.statuses.items() if status.is_loaded and status.head is None)
-    holders = [name for name, status in view.statuses.items() if status.head]
-    if head is None or view.ready or not empty_names or view.replica_sets.intersects_every_majority(holders):
+    if head is None or view.ready or _get_revision(head) >= (config.run.revision or 0):
         return
-    revision = ((head.membership and head.membership.file_version) or FileVersion()).revision
-    # A stored resumption can predate the move, and the former hosts may have committed rounds after it.
-    is_resumed = any(status.is_resumed for status in view.statuses.values())
-    if not is_resumed and revision < (config.run.revision or 0) and read_former_hosts(config):
+    heads = {name: status.head for name, status in view.statuses.items() if status.head}
+    holders = {name for name in heads if not _may_predate_move(config, heads[name])}
+    uncopied_names = sorted(name for name, status in view.statuses.items() if status.is_loaded and name not in holders)
+    if not uncopied_names or view.replica_sets.intersects_every_majority(holders):
+        return
+    if not _is_resumed_here(view) and (holders != heads.keys() or read_former_hosts(config)):
         raise UnavailableError(
             f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; stop the servers and copy the "
-            f"directories of {', '.join(empty_names)} from there too, or, {view.describe_remedy()}"
+            f"directories of {', '.join(uncopied_names)} from there too, or, {view.describe_remedy()}"
+            + ("; use that command also if the run committed no round there" if not holders else "")
         )
 
 
@@ -123,10 +149,12 @@ class StoredReplicas:
                     f"the newer cluster file of host {host} lists {', '.join(unknown_names)}, which may hold later "
                     f"rounds; copy the newest bundles to every host, or, {view.describe_remedy()}"
                 )
-        if view.newest_head is None and not view.resumption.generation:
+        if view.newest_head is None and not _is_resumed_here(view):
             for former_hosts in read_former_hosts(config):
-                if self._host_states.keys().isdisjoint(former_hosts):
-                    raise UnavailableError(describe_former_hosts(former_hosts))
+                # A host that has lost its disk also answers that it has no rounds, so every host must answer.
+                unanswered_hosts = tuple(host for host in former_hosts if host not in self._host_states)
+                if unanswered_hosts or not former_hosts:
+                    raise UnavailableError(describe_former_hosts(unanswered_hosts))
         # Before a run has used etcd, only the host of its coordinator has its commit log. An edit may have moved it.
         roles = ("coordinator", "aggregator") if (config.run.revision or 0) > 1 else ("coordinator",)
         silent_hosts = {spec.host for spec in config.servers.values() if spec.role in roles} - self._host_states.keys()

@@ -2,6 +2,7 @@
 
 import contextlib
 import filecmp
+import itertools
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable
@@ -17,7 +18,7 @@ from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.launcher.local.ports import LOOPBACK
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
-from pullpush.server.stored_replicas import FORMER_HOSTS_FILE_NAME, read_former_hosts
+from pullpush.server.stored_replicas import FORMER_HOSTS_FILE_NAME, FORMER_REVISIONS_FILE_NAME, read_former_hosts
 from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
@@ -125,6 +126,7 @@ def write_bundles(config: Config) -> list[Bundle]:
     _remove_outdated_certificates(config, source)
     create_credentials(config)
     _write_former_hosts(config)
+    _write_former_revisions(config)
     if not (source / RUN_ID_FILE_NAME).exists():
         files.write_durably(source / RUN_ID_FILE_NAME, [secrets.token_hex(16).encode()], 0o600)
     files.sync_directory(config.path.parent)
@@ -142,7 +144,8 @@ def write_bundles(config: Config) -> list[Bundle]:
         ):
             version.save(path)
     bundles = list_bundles(config)
-    server_file_names = {name for name in (RUN_ID_FILE_NAME, FORMER_HOSTS_FILE_NAME) if (source / name).exists()}
+    run_file_names = RUN_ID_FILE_NAME, FORMER_HOSTS_FILE_NAME, FORMER_REVISIONS_FILE_NAME
+    server_file_names = {name for name in run_file_names if (source / name).exists()}
     for bundle in bundles:
         names = bundle.credential_names | (server_file_names if bundle.is_for_servers else set())
         credentials = bundle.directory / run.credentials_directory
@@ -162,24 +165,40 @@ def write_bundles(config: Config) -> list[Bundle]:
     return bundles
 
 
+def _list_replica_hosts(config: Config) -> tuple[str, ...]:
+    return tuple(sorted({replica.host for replica in config.get_servers("replica")}))
+
+
 def _write_former_hosts(config: Config) -> None:
     """Records the replica hosts that the run has left, since only their disks show whether it started there."""
-
-    def list_hosts(version: Config) -> tuple[str, ...]:
-        return tuple(sorted({replica.host for replica in version.get_servers("replica")}))
-
     path = config.credentials_directory / FORMER_HOSTS_FILE_NAME
-    entries = set(map(list_hosts, load_cluster_file_versions(config)))
+    entries = set(map(_list_replica_hosts, load_cluster_file_versions(config)))
     if not entries and path.with_name(RUN_ID_FILE_NAME).exists():  # An earlier release's bundles were deleted.
         entries.add(())
     elif not entries and any(config.resolve_path(config.run.data_directory).glob("*/rounds/*.record")):
         entries.add((LOOPBACK,))  # `pullpush run` started it.
-    hosts = set(list_hosts(config))
+    hosts = set(_list_replica_hosts(config))
     entries = set(filter(hosts.isdisjoint, entries))
     # A minority of the former hosts that is listed again may have missed the last rounds.
     entries.update(entry for entry in read_former_hosts(config) if 2 * len(hosts & set(entry)) < max(len(entry), 1))
     if entries or path.exists():
         files.write_durably(path, [msgspec.json.encode(sorted(entries))], 0o600)
+
+
+def _write_former_revisions(config: Config) -> None:
+    """Records the revisions whose directories a current host may have kept while the run went on elsewhere."""
+    versions = [
+        (version.run.revision or 0, set(_list_replica_hosts(version))) for version in load_cluster_file_versions(config)
+    ]
+    current_hosts = set(_list_replica_hosts(config))
+    revisions = {
+        revision
+        for (revision, hosts), (_, later_hosts) in itertools.combinations(versions, 2)
+        if hosts & current_hosts and (later_hosts.isdisjoint(hosts) or later_hosts.isdisjoint(current_hosts))
+    }
+    path = config.credentials_directory / FORMER_REVISIONS_FILE_NAME
+    if revisions or path.exists():
+        files.write_durably(path, [msgspec.json.encode(sorted(revisions))], 0o600)
 
 
 def load_cluster_file_versions(config: Config) -> list[Config]:

@@ -1,0 +1,13 @@
+# LOSS-61: a run that moved back went on from its old directories
+
+**Found by** the fixer of recovery, as a relative of [LOSS-60](loss-60-wiped-former-host.md), on release 0.2.2. A run moved with its data, committed further rounds, and was edited back to its first host.
+With no fault, the replicas became ready at the round before the move.
+
+**Cause.** Any directory with a head counted as a copy from the hosts that the run had just left.
+
+**Fix.** `init` writes `former-revisions.json`: each revision that has a current replica host, and after which a version shared no replica host with it or with the current file.
+A head that was committed under such a revision counts as no copy, unless it is final. The run then waits as in [LOSS-33](loss-33-moved-replicas.md), for the copies or for `resume`.
+
+**Cost.** One more file in the servers' bundles. `init` cannot tell whether the other hosts ever started, so undoing a move that never committed needs `resume` too, unless the servers ran on and committed after the edit was undone.
+
+**Test.** `test_run_that_returns_to_its_first_host_*` in `tests/cli/test_former_hosts.py`.
