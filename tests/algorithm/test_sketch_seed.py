@@ -25,6 +25,17 @@ def test_every_flipped_bit_of_a_new_seed_is_refused(config, tmp_path):
             read_sketch_seed(config)
 
 
+def test_every_truncation_of_a_new_seed_is_refused(config, tmp_path):
+    """OTHER-60"""
+    create_credentials(config)
+    path = tmp_path / SKETCH_SEED_FILE
+    content = path.read_bytes()
+    for length in range(len(content)):
+        path.write_bytes(content[:length])
+        with pytest.raises(ConfigError, match="is damaged"):
+            read_sketch_seed(config)
+
+
 @pytest.mark.parametrize("seed", [0, 10**29, 2**128 - 1])
 def test_seed_of_an_earlier_release_is_accepted(config, tmp_path, seed):
     (tmp_path / SKETCH_SEED_FILE).write_text(f"{seed}\n")

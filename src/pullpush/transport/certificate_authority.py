@@ -39,7 +39,7 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
             write_secret(f"{authority}.key", key)
             write_secret(f"{authority}.pem", certificate)
     if not (directory / SKETCH_SEED_FILE).exists():
-        write_secret(SKETCH_SEED_FILE, str(generate_sketch_seed() if sketch_seed is None else sketch_seed).encode())
+        write_secret(SKETCH_SEED_FILE, generate_sketch_seed() if sketch_seed is None else str(sketch_seed).encode())
     hosts = {Identity(server.role, server.name): server.host for server in config.servers.values()}
     indices = [index for index in range(config.worker_count) if index not in config.revoked_workers]
     workers = [Identity("worker", str(index)) for index in indices]

@@ -16,6 +16,7 @@ from pullpush.files import write_durably
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 SKETCH_SEED_FILE = "sketch.seed"
+_CHECKED_SEED_PREFIX = b"\t"  # It survives a truncation, and every release ignores it.
 _SEED_MODULUS = 2**61 - 1  # A prime. A generated seed has the remainder 1, so a changed digit shows.
 _MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with any remainder.
 
@@ -68,9 +69,16 @@ def create_tls_context(config: Config, identity: Identity, *, is_server: bool = 
     return context
 
 
-def generate_sketch_seed() -> int:
-    """Returns a random seed that contains its own checksum."""
-    return (_MIN_CHECKED_SEED + secrets.randbits(128)) * _SEED_MODULUS + 1
+def generate_sketch_seed() -> bytes:
+    """Returns the file content of a random seed that contains its own checksum."""
+    return _CHECKED_SEED_PREFIX + str((_MIN_CHECKED_SEED + secrets.randbits(128)) * _SEED_MODULUS + 1).encode()
+
+
+def _is_seed_intact(content: bytes) -> bool:
+    if not content.lstrip(b" \t\n").rstrip().isdigit():
+        return False
+    seed = int(content)
+    return seed % _SEED_MODULUS == 1 if seed >= _MIN_CHECKED_SEED else not content.startswith(_CHECKED_SEED_PREFIX)
 
 
 def read_sketch_seed(config: Config) -> int:
@@ -79,13 +87,13 @@ def read_sketch_seed(config: Config) -> int:
     An aggregator with another seed would make its site's updates look unrelated to all others.
     """
     path = get_credentials_path(config, SKETCH_SEED_FILE)
-    digits = path.read_bytes().strip()
-    if not digits.isdigit() or (int(digits) >= _MIN_CHECKED_SEED and int(digits) % _SEED_MODULUS != 1):
+    content = path.read_bytes()
+    if not _is_seed_intact(content):
         raise ConfigError(
             f"{path} is damaged; copy it from another aggregator's host or from the directory of `pullpush init`. "
             "If no copy is intact, write the same secret number of 30 digits to that file on every aggregator's host"
         )
-    return int(digits)
+    return int(content)
 
 
 def record_revocations(config: Config, worker_indices: Iterable[int]) -> None:
