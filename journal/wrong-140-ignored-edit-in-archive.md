@@ -13,4 +13,6 @@ Edits of the workers, the quorum and the pacing are copied, because the run may 
 
 **Test.** `test_edit_of_fixed_settings_does_not_reach_the_archive`.
 
-**What stays open.** The retester of the tools showed that an edit of a number to `"auto"` is still copied. No fix was tried. `test_edit_of_a_fixed_setting_to_auto_*` shows it.
+**A second fix.** The retester of the tools showed that an edit of a number to `"auto"` was still copied, since the manifest has only resolved values. Round 0's `config_hash` covers the unresolved ones, so `archive`
+finds the one combination of `"auto"` and stored values, of 32, that gives this hash. Resolving `"auto"` again was rejected, because added workers change the result. Runs of revision 0028d99 had other settings and no `"auto"`, and keep the first comparison.
+`test_edit_of_a_fixed_setting_to_auto_*` shows it.

@@ -102,7 +102,6 @@ def test_archive_command_that_was_overtaken_by_another_succeeds(cluster, tmp_pat
         assert client.archive(tmp_path / "archive").round == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-140: an edit to auto is not recognized")
 def test_edit_of_a_fixed_setting_to_auto_does_not_reach_the_archive(tmp_path):
     algorithm = AlgorithmSettings(outer_rate=0.5)
     with start_array_cluster(tmp_path / "run", TENSORS, RunSettings(rounds=9), algorithm=algorithm) as cluster:
@@ -110,3 +109,12 @@ def test_edit_of_a_fixed_setting_to_auto_does_not_reach_the_archive(tmp_path):
         replace(cluster.config.document, algorithm=AlgorithmSettings()).save(cluster.config.path)
         run_command("archive", cluster.config.path, tmp_path / "archive")
     assert Config.load(tmp_path / "archive" / "cluster.toml").algorithm == algorithm
+
+
+def test_auto_stays_in_the_archive_although_added_workers_change_its_value(tmp_path):
+    with start_array_cluster(tmp_path / "run", TENSORS, RunSettings(rounds=900)) as cluster:
+        wait_until(lambda: (status := read_status(cluster)) and status.head)
+        document = cluster.config.document
+        replace(document, workers=(*document.workers, replace(document.workers[0], count=30))).save(cluster.config.path)
+        run_command("archive", cluster.config.path, tmp_path / "archive")
+    assert (tmp_path / "archive" / "cluster.toml").read_bytes() == cluster.config.path.read_bytes()

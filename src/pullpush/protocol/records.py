@@ -11,6 +11,7 @@ from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings, ResolvedSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
+from pullpush.files import compute_hash
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
 
@@ -73,6 +74,11 @@ def _flatten_settings(run: RunSettings, algorithm: AlgorithmSettings) -> dict[st
 def get_fixed_settings(config: Config) -> dict[str, Any]:
     """Returns the cluster file's settings that must not change during a run, by field name."""
     return _flatten_settings(config.run, config.algorithm)
+
+
+def compute_settings_hash(settings: dict[str, Any]) -> str:
+    """Returns a record's `config_hash` for a result of `get_fixed_settings`."""
+    return compute_hash(msgspec.json.encode(settings, order="sorted"))
 
 
 def resolve_fixed_settings(config: Config) -> dict[str, Any]:

@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import itertools
 import logging
 import os
 from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 from msgspec import Struct
@@ -19,7 +20,14 @@ from pullpush.algorithm.settings import AUTO, AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import create_directory, write_durably
-from pullpush.protocol.records import Commit, Manifest, Record, RoundTimings, resolve_fixed_settings
+from pullpush.protocol.records import (
+    Commit,
+    Record,
+    RoundTimings,
+    compute_settings_hash,
+    get_fixed_settings,
+    resolve_fixed_settings,
+)
 from pullpush.storage.blocking_read import ReadRunner
 from pullpush.storage.sources import check_parent
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
@@ -105,11 +113,9 @@ def write_archive(
     head = records[-1].commit
     index = ArchiveIndex(round=head.round, model_hash=head.model_hash, revoked=tuple(sorted(revoked)))
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
-    manifest = records[0].manifest
-    assert manifest is not None
-    last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, manifest)
+    last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, records[0])
     if cluster_file.exists():
-        _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, manifest)
+        _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
     _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
     _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
@@ -249,9 +255,23 @@ def _is_round_intact(store: Store, slicing: Slicing, record: Record) -> bool:
     return True
 
 
-def _restore_fixed_settings(config: Config, manifest: Manifest) -> Config:
+def _find_initial_settings(config: Config, first_record: Record) -> dict[str, Any] | None:
+    """Returns the fixed settings of round 0 with each "auto" unresolved, or None if its release had other settings."""
+    assert first_record.manifest is not None
+    stored = first_record.manifest.settings
+    fields = get_fixed_settings(config).keys()
+    defaults = msgspec.structs.asdict(AlgorithmSettings())
+    auto_fields = {f"algorithm.{name}" for name, default in defaults.items() if default == AUTO}
+    choices = [(stored.get(field), AUTO) if field in auto_fields else (stored.get(field),) for field in fields]
+    candidates = (dict(zip(fields, values, strict=True)) for values in itertools.product(*choices))
+    return next((values for values in candidates if compute_settings_hash(values) == first_record.config_hash), None)
+
+
+def _restore_fixed_settings(config: Config, first_record: Record) -> Config:
     """Returns `config` without edits of the settings that round 0 has fixed, or `config` itself if it has none."""
-    stored = manifest.settings
+    assert first_record.manifest is not None
+    initial = _find_initial_settings(config, first_record)
+    stored = initial or first_record.manifest.settings
     run = replace(
         config.run,
         rounds=stored.get("run.rounds", config.run.rounds),
@@ -260,7 +280,7 @@ def _restore_fixed_settings(config: Config, manifest: Manifest) -> Config:
     values = {
         name: stored[f"algorithm.{name}"]
         for name, value in msgspec.structs.asdict(config.algorithm).items()
-        if value not in (AUTO, stored.get(f"algorithm.{name}", value))
+        if value != stored.get(f"algorithm.{name}", value) and (initial or value != AUTO)
     }
     if run == config.run and not values:
         return config
@@ -268,14 +288,14 @@ def _restore_fixed_settings(config: Config, manifest: Manifest) -> Config:
         run = replace(run, min_local_steps=None)
     document = replace(config.document, run=run, algorithm=replace(config.algorithm, **values))
     for name, value in values.items():  # A number in place of "auto" would pass to the runs that use this template.
-        if getattr(AlgorithmSettings(), name) == AUTO:
+        if not initial and getattr(AlgorithmSettings(), name) == AUTO:
             candidate = replace(document, algorithm=replace(document.algorithm, **{name: AUTO}))
             if resolve_fixed_settings(Config(candidate, config.path))[f"algorithm.{name}"] == value:
                 document = candidate
     return Config(document, config.path)
 
 
-def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None, manifest: Manifest) -> None:
+def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | None, first_record: Record) -> None:
     """Copies `source`, without the edits that a run ignores. `last_valid_config` is None if it is in an archive.
 
     If `source` is invalid, writes `last_valid_config` instead, or else keeps an existing `target`.
@@ -288,7 +308,7 @@ def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | N
         is_valid = False
     if not is_valid and last_valid_config:
         last_valid_config.document.save(target)
-    elif last_valid_config and (restored := _restore_fixed_settings(config, manifest)) is not config:
+    elif last_valid_config and (restored := _restore_fixed_settings(config, first_record)) is not config:
         _logger.warning("%s changes settings that round 0 has fixed, so %s gets the run's values", source, target)
         restored.document.save(target)
     elif is_valid or not target.exists():

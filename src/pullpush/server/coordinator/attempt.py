@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Mapping
 from functools import cached_property
 
-import msgspec
 import numpy as np
 
 from pullpush.algorithm.kernels import Floats
@@ -14,9 +13,8 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.config import Config
-from pullpush.files import compute_hash
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
-from pullpush.protocol.records import Commit, Record, SealedContribution, get_fixed_settings
+from pullpush.protocol.records import Commit, Record, SealedContribution, compute_settings_hash, get_fixed_settings
 from pullpush.server.aggregator.reduction import create_reduction
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.round_state import Contribution, estimate_deadline
@@ -30,7 +28,7 @@ def create_attempt_id(epoch: int) -> str:
 
 def compute_config_hash(config: Config) -> str:
     """Returns the hash of the settings that a run fixes."""
-    return compute_hash(msgspec.json.encode(get_fixed_settings(config), order="sorted"))
+    return compute_settings_hash(get_fixed_settings(config))
 
 
 class Attempt:
