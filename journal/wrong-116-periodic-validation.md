@@ -18,8 +18,20 @@ so two outages change nothing. The retester read that three early outages would 
 | Two pauses, up to three quarters (more time unused) | 9 |
 | Two pauses, up to nine tenths | 15 |
 
-**What stays open.** The nine have only five pauses, each over a tenth of the run. Before its third occurrence, a pause is not told from an outage.
+**A second fix.** The nine had only five pauses, each over a tenth of the run. Two pauses now count if their lengths are within 20%, and the second comes after twice the rounds or steps of the first, which is in round 9 or later.
+Runs that fitted were also shortened, for two reasons: a partial first interval overstated the pauses' rate, and a whole pause was reserved right after one had ended. The rate is now at most that of the complete intervals, and
+a run stays unchanged if it has time for the elapsed fraction of the next pause.
 
-**Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to.
+| Simulated runs of 200 rounds | Before | After |
+|---|--:|--:|
+| Missed deadlines with regular pauses, of 504 | 51 | 6 |
+| The same with the first pause in round 1, of 168 | 1 | 3 |
+| Missed deadlines with pauses in random rounds, of 168 | 14 | 14 |
+| Shortened despite time for one more regular pause, of 90 | 22 | 1 |
+
+**What stays open.** A single pause cannot be told from an outage, and skipping for an outage cannot be undone. Pauses in random rounds cannot be predicted, so they can both miss the deadline and shorten a run that would have fitted.
+A pause in a leader's first round is its only sample, and can shorten the second round.
+
+**Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to. Two outages of most workers that happen to be alike and evenly spaced count as a pause.
 
 **Test.** `tests/server/test_periodic_pauses.py`.
