@@ -9,6 +9,6 @@ It reported that nothing was running and exited with 0, or refused the former na
 of hosts that the file no longer lists. A reference counts only for the cluster file, machine and lock holder that wrote it, so `stop` on a backup leaves the original running.
 A second lock there was rejected, because a copy of a bundle that deletes other files would end the launcher.
 
-**Cost.** One small file for each running command. Where the cluster file's directory is read-only, or the reference was deleted, `stop` still needs the edit undone.
+**Cost.** One small file for each running command. [HANG-220](hang-220-stop-without-reference-file.md) covers a read-only directory and a deleted reference.
 
 **Test.** `test_stop_finds_the_server_after_an_edit_but_not_from_a_copy`.

@@ -46,3 +46,13 @@ def test_stop_finds_the_server_after_an_edit_but_not_from_a_copy(tmp_path, host,
     assert read_json("stop", copy) == {"stopped": []}
     assert read_json("stop", host.path, *options) == {"stopped": ["server"]}
     host.launcher.wait(30)
+
+
+def test_stop_finds_the_server_after_an_edit_without_its_reference_file(tmp_path, host):
+    """HANG-220: the bundle's directory is read-only, or `rsync --delete` has updated it."""
+    next(host.path.parent.glob("*.reference")).unlink()
+    host.path.write_text(host.path.read_text().replace('"data"', '"disk"'))
+    copy = shutil.copytree(host.path.parent, tmp_path / "copy", ignore=shutil.ignore_patterns("data", "*.tmp"))
+    assert read_json("stop", copy) == {"stopped": []}
+    assert read_json("stop", host.path) == {"stopped": ["server"]}
+    host.launcher.wait(30)

@@ -11,6 +11,7 @@ from pullpush.config import Config
 from pullpush.files import check_pinned_paths, write_atomically
 
 _SUFFIX = ".reference"
+_MEMORY_FILE_NAME = "pullpush-lock-reference"
 
 
 class LockReference(NamedTuple):
@@ -25,11 +26,18 @@ class LockReference(NamedTuple):
 def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
     """Records that this process holds `lock_path`, named `<command>-<host>.lock`, for the cluster file of `config`."""
     path = config.resolve_path(lock_path.name + _SUFFIX)
+    descriptor = None
     with contextlib.suppress(OSError):  # The directory may be read-only or full.
         write_atomically(path, [_encode_reference(config, lock_path.resolve())])
+    with contextlib.suppress(OSError):  # This copy needs no directory, and an update of the bundle cannot delete it.
+        if hasattr(os, "memfd_create"):
+            descriptor = os.memfd_create(_MEMORY_FILE_NAME)
+            os.write(descriptor, _encode_reference(config, lock_path.resolve()))
     try:
         yield
     finally:
+        if descriptor is not None:
+            os.close(descriptor)
         with contextlib.suppress(OSError):
             check_pinned_paths()
             path.unlink()
@@ -38,14 +46,28 @@ def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
 def list_lock_references(config: Config) -> list[LockReference]:
     """Leaves out a reference from another directory or machine, and one whose lock has had another holder since."""
     references = []
-    for path in config.path.parent.glob(f"*.lock{_SUFFIX}"):
+    for path in (*config.path.parent.glob(f"*.lock{_SUFFIX}"), *_list_memory_files()):
         with contextlib.suppress(OSError):
             content = path.read_bytes()
             lock_path = Path(os.fsdecode(content.partition(b"\0")[0]))
-            if content == _encode_reference(config, lock_path):
+            # Another run's lock is not read, since its file system may be unresponsive.
+            is_own = content.split(b"\0")[1:2] == [os.fsencode(config.path.resolve())]
+            if is_own and content == _encode_reference(config, lock_path):
                 command_name, _, host = lock_path.stem.partition("-")
                 references.append(LockReference(host, command_name, lock_path))
     return references
+
+
+def _list_memory_files() -> list[Path]:
+    """Returns the references that this user's processes hold open, on Linux."""
+    paths = []
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            for path in (directory / "fd").iterdir() if directory.stat().st_uid == os.geteuid() else ():
+                with contextlib.suppress(OSError):
+                    if os.readlink(path).startswith(f"/memfd:{_MEMORY_FILE_NAME} "):
+                        paths.append(path)
+    return paths
 
 
 def _encode_reference(config: Config, lock_path: Path) -> bytes:
