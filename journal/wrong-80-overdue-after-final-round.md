@@ -14,8 +14,8 @@ A host of only stragglers had no such file, so it gave 7, or waited forever with
 
 **Not taken.** A file written when the worker hears the announcement misses a script that is still loading its data. Polling misses servers that stop within the interval.
 
-**Limit.** A host that is cut off from before the final round until the servers stop receives the same bytes as one whose servers died before that round. The manual promises 7 for the second, so both get it, and the message says that no leader answered.
+**Open.** A host that is cut off from before the final round until the servers stop receives the same bytes as one whose servers died before that round. The manual promises 7 for the second, so both get it, and the message says that no leader answered.
 
 **Cost.** Each coordinator holds one more connection for each worker host, and answers it every 30 s.
 
-**Test.** `tests/cli/test_work_after_final_round.py`, and `test_host_without_the_final_model_*` in `tests/cli/test_host_outcomes.py`.
+**Test.** `tests/cli/test_work_after_final_round.py`, and `test_host_without_the_final_model_*` in `tests/cli/test_host_outcomes.py`. The last test there is the expected failure.

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
+from pullpush.config_error_file import WAITING_SUFFIX
 from pullpush.errors import CrashLoopError, OverdueError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
+from pullpush.worker.environment import select_worker_state_directory
 from tests.cli.commands import wait_until
 from tests.cli.test_deployed_outcomes import wait_for_round_zero
 
@@ -77,6 +79,8 @@ def test_early_exit_counts_the_revocations_of_the_run(tmp_path, hosts, revoked_i
     [
         ("pass", "create_worker()", False),
         ("worker = create_worker(); worker.begin_round()", "worker.finish_round(500, 1.0)", False),
+        ("pass", "create_worker()", True),
+        ("worker = create_worker(); worker.begin_round()", "worker.finish_round(500, 1.0)", True),
         ("create_worker().close()", "pass", True),
         ("create_worker().begin_round()", "pass", False),
         ("pass", "pass", False),
@@ -101,6 +105,10 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(
             wait_until(lambda: "the run has finished" in events, 60)
             cluster.stop()
             if is_overdue:
+                if "worker" in after_stop:  # After finish_by, a script that is not waiting yet would give OverdueError.
+                    (tmp_path / "stopped").touch()
+                    wait_until((tmp_path / "worked").exists)
+                    wait_until((select_worker_state_directory(config) / f"worker-1{WAITING_SUFFIX}").exists)
                 replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
             monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
         finally:
@@ -112,3 +120,16 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(
         result.result()
     assert (tmp_path / "worked").exists()
     assert (tmp_path / "completed").exists() == (after_stop == "pass")
+
+
+@pytest.mark.xfail(strict=True, raises=OverdueError, reason="WRONG-80: only the stopped servers know the outcome")
+def test_host_that_reaches_no_server_after_the_final_round_reports_no_missed_deadline(tmp_path, monkeypatch):
+    run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
+        config = assign_hosts(cluster, "ab")
+        with pullpush.ArrayWorker(TENSORS, config.path, index=0) as worker:
+            worker.finish_round(worker.begin_round().local_steps, 1.0)
+        cluster.stop()
+        replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
+        monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
+        run_workers(config, "b", [sys.executable, "-c", SCRIPT, str(tmp_path), "create_worker()", "pass"])
