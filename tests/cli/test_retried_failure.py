@@ -56,3 +56,12 @@ def test_failure_outlasts_a_retry_that_is_stopped_before_its_first_commit(tmp_pa
     result = run_pullpush("run", "--finish-by", "0.1s", *failed_arguments, expected_code=4)
     assert "the data set is missing" in result.stderr
     assert not (tmp_path / "run" / "model.safetensors").exists()
+
+
+def test_failure_outlasts_a_retry_that_is_killed_while_its_inputs_are_compared(tmp_path, failed_arguments):
+    """WRONG-221"""
+    (tmp_path / "capture").touch()
+    with start_pullpush("run", "--finish-by", "0.1s", *failed_arguments):
+        wait_until((tmp_path / "blocked").exists)
+    assert "the data set is missing" in run_pullpush("wait", tmp_path / "run", expected_code=4).stderr
+    assert not (tmp_path / "run" / "model.safetensors").exists()

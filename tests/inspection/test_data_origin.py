@@ -58,6 +58,21 @@ def test_directory_that_ends_before_a_head_marker_has_no_head(run):
         read_head_round(run)
 
 
+def test_reader_finds_the_head_markers_of_a_bundle_with_an_absolute_data_directory(run, tmp_path):
+    """WRONG-222"""
+    path = run / "cluster.toml"
+    path.write_text(path.read_text().replace('data_directory = "data"', f'data_directory = "{run}/data"'))
+    bundle = shutil.copytree(run, tmp_path / "bundle", ignore=shutil.ignore_patterns("data"))
+    serve_directory(bundle)
+    with pullpush.Client(path, timeout_seconds=0) as client:
+        HeadMarker(Config.load(bundle / "cluster.toml"), "replica-0").record_head(client.get_head())
+    assert read_head_round(run) == 5
+    for directory in run.glob("data/replica-*"):
+        truncate_history(directory, 4)
+    with pytest.raises(UnavailableError, match="ends at round 4"):
+        read_head_round(run)
+
+
 def test_directory_of_a_replaced_host_has_no_head(run):
     path = run / "cluster.toml"
     path.write_text(path.read_text().replace(Config.load(path).get_servers("replica")[0].host, "127.0.0.77"))

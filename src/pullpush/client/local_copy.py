@@ -9,12 +9,9 @@ from collections.abc import Sequence
 from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
 from pullpush.protocol.records import Record
-from pullpush.storage.data_origin import has_foreign_data
+from pullpush.storage.data_origin import LAUNCH_FILE_NAME, has_foreign_data
 from pullpush.storage.head import MinorityHeadError, read_newest_majority_record
 from pullpush.storage.store import Store
-
-LAUNCH_FILE_NAME = "launch.json"
-"""Marks the output directory of `demo` or `run`, which has every replica's directory."""
 
 
 def list_local_stores(reader: RunReader) -> list[Store]:

@@ -16,7 +16,13 @@ from pullpush.protocol.records import Record
 from pullpush.storage.store import Store
 
 RUN_ID_FILE_NAME = "run.id"
+LAUNCH_FILE_NAME = "launch.json"
+"""Marks the output directory of `demo` or `run`, which has every replica's directory."""
 _LIVE_ROUND_FILE_NAME = "live-round"
+
+
+class _LaunchHead(msgspec.Struct):
+    head_position: tuple[int, int] | None = None
 
 
 def _get_server_file(config: Config, host: str, suffix: str) -> Path:
@@ -33,6 +39,7 @@ def record_origin(config: Config, host: str) -> None:
         path.unlink(missing_ok=True)
         address_path.unlink(missing_ok=True)
         write_durably(path, [str(_get_server_file(config, host, "lock").stat().st_ino).encode()])
+        write_durably(_get_server_file(config, host, "bundle"), [os.fsencode(config.path.parent.resolve())])
         write_durably(address_path, [" ".join(_resolve_addresses(host)).encode()])
 
 
@@ -122,18 +129,36 @@ def get_head_marker_path(config: Config, name: str) -> Path:
 
 def read_marked_position(config: Config, name: str) -> tuple[int, int] | None:
     """Returns the position in a replica's head marker, or None if that is missing, damaged or another run's."""
+    return _read_head_marker(config, get_head_marker_path(config, name))
+
+
+def _read_head_marker(config: Config, path: Path) -> tuple[int, int] | None:
     with contextlib.suppress(OSError, IntegrityError):
-        content = read_checked(get_head_marker_path(config, name)).data
+        content = read_checked(path).data
         run_id, position = msgspec.json.decode(content, type=tuple[bytes, tuple[int, int] | None])
         is_own = run_id == (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
         return position if is_own else None
     return None
 
 
+def _list_recorded_positions(config: Config) -> list[tuple[int, int] | None]:
+    """Returns the heads in LAUNCH_FILE_NAME, and in the markers beside this cluster file and that of `server`."""
+    positions = []
+    with contextlib.suppress(OSError, ValueError):
+        content = config.resolve_path(LAUNCH_FILE_NAME).read_bytes()
+        positions.append(msgspec.json.decode(content, type=_LaunchHead).head_position)
+    for replica in config.get_servers("replica"):
+        path = get_head_marker_path(config, replica.name)
+        positions.append(_read_head_marker(config, path))
+        with contextlib.suppress(OSError, ValueError):
+            bundle_directory = os.fsdecode(_get_server_file(config, replica.host, "bundle").read_bytes())
+            positions.append(_read_head_marker(config, Path(bundle_directory, path.name)))
+    return positions
+
+
 def is_data_outdated(config: Config, head: Record) -> bool:
     """Returns whether a head marker, a reader or a copy has a later round, or the host is another machine."""
-    positions = (read_marked_position(config, replica.name) for replica in config.get_servers("replica"))
-    if any(position and position > head.position for position in positions):
+    if any(position and position > head.position for position in _list_recorded_positions(config)):
         return True
     last_round = head.round
     if _read_live_round(config.resolve_path(config.run.data_directory, _LIVE_ROUND_FILE_NAME)) > last_round:

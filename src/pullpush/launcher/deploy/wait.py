@@ -8,6 +8,7 @@ from pullpush.config import Config
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import check_output_files, write_run_outputs
 from pullpush.launcher.initial_model import check_initial_model
+from pullpush.launcher.local.launch_record import LaunchRecord
 
 
 def wait_for_run(cluster_file: Path) -> dict[str, Any]:
@@ -22,5 +23,7 @@ def wait_for_run(cluster_file: Path) -> dict[str, Any]:
             check_output_files(cluster_file.parent, records)  # Now, so that a conflict is not reported hours later.
             while not monitor.is_final and not monitor.is_overdue:
                 monitor.poll()
+            if not monitor.is_final and (launch_record := LaunchRecord.load(cluster_file.parent)):
+                launch_record.check_failure(client.get_head())
             monitor.check_failure(client)
         return write_run_outputs(client, cluster_file.parent, {})

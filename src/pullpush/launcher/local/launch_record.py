@@ -8,9 +8,10 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from pullpush.client.local_copy import LAUNCH_FILE_NAME
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, RunFailedError
 from pullpush.files import compute_hash, write_durably
+from pullpush.protocol.records import Record
+from pullpush.storage.data_origin import LAUNCH_FILE_NAME
 
 
 class LaunchRecord(Struct, frozen=True, kw_only=True):
@@ -28,6 +29,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether the last export was of the final round. Earlier releases recorded that only in summary.json."""
     has_trained: bool = False
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
+    head_position: tuple[int, int] | None = None
+    """`Record.position` of the newest commit that a launch has seen. A data directory that ends earlier is outdated."""
     active_until: float | None = None
     """An upper bound on the time when workers last ran. A running launcher extends it, since it may be killed."""
     failure: tuple[str, int] | None = None
@@ -50,6 +53,13 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
         """Returns the files of `input_hashes` whose content has changed."""
         hashes = compute_input_hashes(self.options)
         return [name for name, value in self.input_hashes.items() if hashes.get(name, value) != value]
+
+    def check_failure(self, head: Record) -> None:
+        """Raises RunFailedError if `finish_by` passed before a failed run committed again."""
+        if self.failure and not head.commit.is_final:
+            reason, last_round = self.failure
+            if head.round <= last_round:
+                raise RunFailedError(f"the run failed: {reason}\nGive a later --finish-by to resume it")
 
     def check_options(self, directory: Path, options: Mapping[str, Any]) -> None:
         """Raises ConfigError, naming the first difference, unless `options` describes the same run."""

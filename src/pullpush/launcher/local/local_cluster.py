@@ -52,12 +52,16 @@ def list_replica_stores(config: Config) -> list[Store]:
     return [Store(config.get_data_directory(server.name)) for server in config.get_servers("replica")]
 
 
+def find_last_stored_round(config: Config) -> int:
+    """Returns the last round that any replica of a local run holds, or -1."""
+    return max(store.find_last_round() for store in list_replica_stores(config))
+
+
 def has_stored_final_round(config: Config) -> bool:
     """Returns whether a majority of a local run's replicas hold the final record."""
-    stores = list_replica_stores(config)
-    last_round = max(store.find_last_round() for store in stores)
+    last_round = find_last_stored_round(config)
     final_records = {}
-    for store in stores:
+    for store in list_replica_stores(config):
         with contextlib.suppress(IntegrityError):
             if (record := store.read_record(last_round)).commit.is_final:
                 final_records[store.directory.name] = record

@@ -12,14 +12,19 @@ from msgspec.structs import replace
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
-from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, CrashLoopError, PullPushError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
 from pullpush.launcher.capture_trace import CaptureSettings
 from pullpush.launcher.local.initial_model_changes import InitialModelCheck, ModelWriter, restart_untrained_run
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
-from pullpush.launcher.local.local_cluster import LocalCluster, has_stored_final_round, list_replica_stores
+from pullpush.launcher.local.local_cluster import (
+    LocalCluster,
+    find_last_stored_round,
+    has_stored_final_round,
+    list_replica_stores,
+)
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
 from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
@@ -27,6 +32,7 @@ from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, find_newest_record
+from pullpush.storage.data_origin import LAUNCH_FILE_NAME
 from pullpush.storage.failure_file import (
     FAILURE_FILE_NAME,
     OVERDUE_REASON,
@@ -34,6 +40,7 @@ from pullpush.storage.failure_file import (
     remove_failure_file,
     remove_failure_file_provisionally,
 )
+from pullpush.storage.head import read_newest_majority_record
 
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
@@ -109,10 +116,12 @@ class LocalRun:
             stop_processes(workers)
             if workers:
                 self._record_activity(0)
+                with contextlib.suppress(PullPushError, OSError):  # The monitor may not have seen the last commit.
+                    self._record_head(read_newest_majority_record(list_replica_stores(self.config))[0])
 
     def _prepare_training(self) -> bool:
         """Returns False if the run finished earlier."""
-        if (last_round := _find_last_round(self.config)) >= 0:
+        if (last_round := find_last_stored_round(self.config)) >= 0:
             print_message(f"Resuming the run in {self.config.path.parent} after round {last_round}")
         if has_stored_final_round(self.config):
             print_message(f"This run finished earlier; {_NEW_RUN_ADVICE}")
@@ -128,6 +137,11 @@ class LocalRun:
     def _record_activity(self, remaining_seconds: float) -> None:
         with contextlib.suppress(OSError):  # A full disk must not end the run.
             self._save_record(active_until=time.time() + remaining_seconds)
+
+    def _record_head(self, head: Record) -> None:
+        if head.round > 0 and head.position > (self._record.head_position or (0, 0)):
+            with contextlib.suppress(OSError):
+                self._save_record(has_trained=True, head_position=head.position)
 
     def _supervise(self, processes: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
         processes_by_name = {process.name: process for process in processes}
@@ -163,8 +177,8 @@ class LocalRun:
                 if monitor.poll():
                     servers.reset_failure_counts()
                     workers.reset_failure_counts()
-                if monitor.head and monitor.head.round > 0 and not self._record.has_trained:
-                    self._save_record(has_trained=True)
+                if monitor.head:
+                    self._record_head(monitor.head)
                 if time.time() + _ACTIVITY_INTERVAL_SECONDS > (self._record.active_until or 0):
                     self._record_activity(2 * _ACTIVITY_INTERVAL_SECONDS)
                 self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
@@ -177,7 +191,7 @@ class LocalRun:
                 wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
             with Client(self.config) as client:
                 head = client.get_head()
-                self._check_earlier_failure(head)
+                self._record.check_failure(head)
                 monitor.check_failure(client)
                 wall_seconds = head.committed_at - self._record.started_at
                 summary = write_run_outputs(
@@ -187,13 +201,6 @@ class LocalRun:
             if monitor.is_final:
                 wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
         return summary
-
-    def _check_earlier_failure(self, head: Record) -> None:
-        """Raises RunFailedError if `finish_by` passed before a failed run committed again."""
-        if self._record.failure and not head.commit.is_final:
-            reason, last_round = self._record.failure
-            if head.round <= last_round:
-                raise RunFailedError(f"the run failed: {reason}\nGive a later --finish-by to resume it")
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
@@ -228,7 +235,7 @@ class LocalRun:
 
 def _find_failure(config: Config, record: LaunchRecord) -> tuple[str, int] | None:
     """Returns the cause and the last round of a failure that no round has followed."""
-    last_round = max(_find_last_round(config), 0)
+    last_round = max(find_last_stored_round(config), 0)
     if (reason := read_failure_file(config)) and reason != OVERDUE_REASON:
         return reason, last_round
     return record.failure if record.failure and record.failure[1] >= last_round else None
@@ -246,7 +253,7 @@ def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: Mod
         return
     # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
     has_failed = record.failure is not None
-    if _find_last_round(config) > 0:
+    if find_last_stored_round(config) > 0:
         InitialModelCheck(config, write_initial_model, is_edited=bool(changed_paths)).check_values(record)
     elif changed_paths or has_failed or InitialModelCheck(config, write_initial_model, is_edited=False).has_changes():
         restart_untrained_run(config, write_initial_model)
@@ -256,7 +263,7 @@ def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
     """Raises ConfigError if the run's rounds are out of reach, as on a disk that is not mounted."""
     directory = config.resolve_path(config.run.data_directory)
     if directory.exists():
-        is_missing = record.has_trained and _find_last_round(config) < 0
+        is_missing = record.has_trained and find_last_stored_round(config) < 0
     else:  # Earlier releases did not record `has_trained`.
         is_missing = record.has_trained or directory.is_symlink() or config.run.data_directory != "data"
     if is_missing:
@@ -264,10 +271,15 @@ def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
             f"{config.path.parent} has no run to resume, since its rounds are not in {directory}; mount or restore "
             f"that directory to resume the run; {_NEW_RUN_ADVICE}"
         )
-
-
-def _find_last_round(config: Config) -> int:
-    return max(store.find_last_round() for store in list_replica_stores(config))
+    generation, committed_round = record.head_position or (0, -1)
+    if (last_round := find_last_stored_round(config)) < committed_round:
+        stored_record = _find_stored_record(config)
+        if not (stored_record and stored_record.generation > generation):  # `pullpush resume` gave them up.
+            raise ConfigError(
+                f"this run has committed round {committed_round}, but {directory} ends at round {last_round}; mount or "
+                "restore the newer directory or, to give up the later rounds, set head_position to null in "
+                f"{config.resolve_path(LAUNCH_FILE_NAME)}"
+            )
 
 
 def _find_stored_record(config: Config) -> Record | None:
