@@ -12,9 +12,11 @@ and the leader counts. A worker can report only itself, and counts again once it
 
 **Not taken.** Counting connected workers would give 6 while other hosts are still starting. Waiting for a further commit would block a host that leaves before the others start.
 
-**Open.** Coordinators keep nothing on disk, so one that restarts takes a host that has left for one that has yet to start. Storing exits would let workers cause writes to the commit log.
-If no leader answers for 10 s, the code is 0 too, because the run may have finished. In both cases the run pauses, and `status` says so.
+**A second fix.** A restarted coordinator took a host that had left for one that had yet to start. Each coordinator now keeps the exits in a file of its own, so workers cause no writes to the commit log.
+If no leader answers for 10 s, the code is 3 and no longer 0.
 
-**Cost.** One request to each coordinator for each early exit, repeated at the end, and up to 10 s without a leader.
+**Limit.** The code counts the workers that are known to have left. A coordinator that was down during another host's exit, or has lost its disk, does not know of that exit.
 
-**Tests.** `test_workers_fails_if_its_scripts_leave_a_run_that_needs_them`, and `tests/cli/test_host_outcomes.py`, which has the expected failure.
+**Cost.** One request to each coordinator, and one small write there, for each early exit. A host that leaves on purpose during an outage gets 3.
+
+**Tests.** `test_workers_fails_if_its_scripts_leave_a_run_that_needs_them`, `tests/cli/test_host_outcomes.py` and `tests/cli/test_early_exits.py`.

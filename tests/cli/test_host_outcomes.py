@@ -44,10 +44,7 @@ def assign_hosts(cluster, hosts):
     return Config.load(cluster.config.path)
 
 
-FORGOTTEN_EXIT = pytest.mark.xfail(strict=True, reason="WRONG-87: coordinators keep the exited workers in memory")
-
-
-@pytest.mark.parametrize("has_restart", [False, pytest.param(True, marks=FORGOTTEN_EXIT)])
+@pytest.mark.parametrize("has_restart", [False, True])
 def test_host_whose_exit_leaves_no_quorum_fails_after_another_has_left(tmp_path, has_restart):
     """WRONG-87"""
     with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:

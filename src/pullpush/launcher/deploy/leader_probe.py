@@ -22,6 +22,7 @@ from pullpush.transport.credentials import Identity
 OVERDUE_INTERVAL_SECONDS = 300.0
 _LEAVE_TIMEOUT_SECONDS = 10.0
 _RECONNECT_SECONDS = 0.5
+_RESUMPTION_POLL_SECONDS = 2.0
 
 
 class _RevokedError(RunFailedError):
@@ -46,6 +47,9 @@ class CoordinatorLink:
 
     def __init__(self, config: Config, indices: Sequence[int]) -> None:
         self.is_run_finished = False
+        self.is_final_round_given_up = False
+        """Whether `pullpush resume` has given up a final round, which a script may have verified."""
+        self._final_generation = 0
         self._indices = indices
         self._reported_indices: set[int] = set()
         self._thread = LoopThread()
@@ -66,11 +70,20 @@ class CoordinatorLink:
             self._thread.submit(self._send_leave(index))
 
     def check_early_exit(self) -> None:
-        """Raises CrashLoopError if the run is unfinished, and has no quorum now that this host's workers have left."""
+        """Raises CrashLoopError if the run is unfinished, and has no quorum now that this host's workers have left.
+
+        Raises UnavailableError if no leader answers.
+        """
         reply = None
-        with contextlib.suppress(TimeoutError):
+        try:
             for index in self._indices:
                 reply = self._thread.run(asyncio.wait_for(self._send_leave(index), _LEAVE_TIMEOUT_SECONDS)) or reply
+        except TimeoutError:
+            if not self.is_run_finished:
+                raise UnavailableError(
+                    "this host's workers exited with code 0 without reporting the final model, and no leader said "
+                    f"within {_LEAVE_TIMEOUT_SECONDS:g} s whether the run still needs them; see `pullpush status`"
+                ) from None
         if reply and not reply.head.is_final and reply.remaining_count < reply.quorum:
             with contextlib.suppress(_RevokedError):
                 _read_head_as_any_worker(self._transport.config.path, self._indices)  # Raises if the run has failed.
@@ -89,7 +102,11 @@ class CoordinatorLink:
         return [server.name for server in self._transport.config.get_servers("coordinator")]
 
     async def _wait_for_final_round(self, name: str) -> None:
-        while not self.is_run_finished:
+        while True:
+            if self.is_run_finished:
+                await self._detect_resumption(name)
+                await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
+                continue
             with contextlib.suppress(UnavailableError, RefusedError):
                 idle_seconds = 2 * routes.FINISHED_TIMEOUT_SECONDS
                 if await self._transport.call(name, routes.FINISHED, None, idle_seconds=idle_seconds):
@@ -97,6 +114,17 @@ class CoordinatorLink:
                     log_event("the run has finished", "info")
                 continue
             await asyncio.sleep(_RECONNECT_SECONDS)
+
+    async def _detect_resumption(self, name: str) -> None:
+        """Clears `is_run_finished` if coordinator `name` leads a later generation that is unfinished."""
+        with contextlib.suppress(UnavailableError, RefusedError):
+            reply = await self._transport.call(name, routes.ANNOUNCEMENT, None, idle_seconds=STATUS_TIMEOUT_SECONDS)
+            if reply.head.is_final:
+                self._final_generation = reply.generation
+            elif self.is_run_finished and reply.generation > self._final_generation:
+                self.is_final_round_given_up = True
+                self.is_run_finished = False
+                log_event("`pullpush resume` has given up the final round, so the run goes on", "info")
 
     async def _send_leave(self, index: int) -> LeaveReply | None:
         """Calls every coordinator until the leader has answered. Returns None if it refuses, as after a revocation."""

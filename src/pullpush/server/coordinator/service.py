@@ -18,6 +18,7 @@ from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
+from pullpush.server.coordinator.exited_workers import ExitedWorkers
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.peer_watch import PeerWatch
@@ -48,7 +49,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Coordinator(Service):
-    """Keeps nothing on disk."""
+    """Needs nothing from its disk."""
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
@@ -73,7 +74,8 @@ class Coordinator(Service):
         self._confirmed_at = -math.inf
         self._problem = "starting"
         self._failure: str | None = None
-        self._subscriptions = Subscriptions(lambda: self._leader)
+        self._exited_workers = ExitedWorkers(config, name)
+        self._subscriptions = Subscriptions(lambda: self._leader, self._exited_workers)
         self._isolation = WorkerIsolation(self, self._subscriptions.connected, lambda: self._replica_view.revoked)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
@@ -289,9 +291,9 @@ class Coordinator(Service):
 
     async def _handle_leave(self, call: Call, _: None) -> LeaveReply:
         """A standby records the exit before it declines to answer."""
-        self._subscriptions.exited_workers.add(self._authorize_worker(call))
+        await self._exited_workers.add_worker(self._authorize_worker(call))
         term = self._get_leader().term
-        remaining = set(range(term.config.worker_count)) - term.run.revoked - self._subscriptions.exited_workers
+        remaining = set(range(term.config.worker_count)) - term.run.revoked - self._exited_workers.indices
         return LeaveReply(term.run.head.commit, len(remaining), term.config.quorum)
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:
