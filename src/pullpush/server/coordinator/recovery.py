@@ -116,6 +116,7 @@ async def recover_run(
     generation = view.resumption.generation
     membership = head.membership if head and head.membership else _choose_first_membership(view, head)
     if head is None:
+        _check_newest_revision(config, view)
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)
         try:
             await replicas.call_majority(view.replica_sets, routes.INITIALIZE, lambda _: first_record)
@@ -152,6 +153,16 @@ async def recover_run(
     for record in (*await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1), head):
         run.advance_head(record, rule_state)
     return run, view
+
+
+def _check_newest_revision(config: Config, view: ReplicaView) -> None:
+    """Raises UnavailableError if a replica has a newer bundle, since round 0 fixes the settings of `config`."""
+    newest_revision = max(status.file_version.revision for status in view.statuses.values())
+    if config.run.revision is not None and config.run.revision < newest_revision:
+        raise UnavailableError(
+            f"the leader uses {config.path} with run.revision = {config.run.revision}, but a replica has revision "
+            f"{newest_revision}; copy the newest bundle to the leader's host and restart its servers"
+        )
 
 
 def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membership:
