@@ -12,3 +12,4 @@ so no two hosts' clocks are compared.
 **Cost.** One small file and one status field. The failure is still forgotten if the holders also lose their disks, could not write, or have their clocks set forward by more than the peer's earlier uptime.
 
 **Test.** `test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs` in `tests/server/test_run_failure.py`.
+Its case with lost files is expected to fail.

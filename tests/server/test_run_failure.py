@@ -101,7 +101,11 @@ def test_wait_that_starts_after_finish_by_reports_the_failure(tmp_path):
     assert not (operator / "model.safetensors").exists()
 
 
-def test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs(tmp_path):
+LOST_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-180: no copy of the failure is left")
+
+
+@pytest.mark.parametrize("are_files_lost", [False, pytest.param(True, marks=LOST_FAILURE)])
+def test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs(tmp_path, are_files_lost):
     """WRONG-180"""
 
     async def send_failure(config, failure):
@@ -124,6 +128,8 @@ def test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs
         asyncio.run(send_failure(cluster.config, RunFailure(head.id, 0, "training diverged")))
         for name in (*holders, "coordinator-0"):
             cluster.processes[name].kill()
+        for name in holders if are_files_lost else ():
+            (cluster.config.get_data_directory(name) / "failure").unlink()
         cluster.processes["replica-2"].send_signal(signal.SIGCONT)
         cluster.start()
         assert wait_for_leader_status(client).state == "failed"
