@@ -345,3 +345,59 @@ def test_subclass_that_passes_slices_of_its_buffers_is_refused(tmp_path):
 
     with pytest.raises(ConfigError, match="passes a slice"):
         train_in_worker(tmp_path, create_resnet(0, SlicedBatchNorm), create_batches(4), 0.01, local_steps=2)
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+def test_layers_that_are_converted_inside_the_loop_are_ordinary_after_the_run(tmp_path, is_training):
+    """WRONG-243"""
+    step_counts = itertools.count(1)
+
+    def step_and_convert(model, optimizer, batch):
+        take_step(model, optimizer, batch)
+        if next(step_counts) == 3:
+            nn.SyncBatchNorm.convert_sync_batchnorm(model.train(is_training)).train()
+
+    batches = create_batches(6)
+    expected = train_in_worker(tmp_path / "original", create_resnet(1), batches, 0.01, local_steps=3)
+    model = train_in_worker(tmp_path / "other", create_resnet(1), batches, 0.01, local_steps=3, step=step_and_convert)
+    assert isinstance(model[1], nn.SyncBatchNorm)
+    torch.testing.assert_close(model(batches[0][0] + 1), expected(batches[0][0] + 1))
+    torch.testing.assert_close(model.state_dict(), expected.state_dict())
+
+
+@pytest.mark.parametrize(
+    "has_files",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-241: new host")),
+    ],
+)
+def test_restart_in_the_round_that_unfreezes_layers_on_another_input_range(tmp_path, has_files):
+    """WRONG-241"""
+    model = train_plainly(create_resnet(0), create_batches(60), 0.01, lambda step: 1)
+    expected = 0.3**2 * model[1].running_var
+    optimizer = torch.optim.SGD(model.parameters(), 1e-6)
+    with start_cluster(tmp_path, model, rounds=3, local_steps=10, algorithm=ALGORITHM) as cluster:
+        for stop_round in (3, None):
+            with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+                for batch in worker.iterate(create_batches(10, lambda images: 0.3 * images)):
+                    if worker.round.number == stop_round:
+                        break
+                    take_step(model.train(worker.round.number == 3), optimizer, batch)
+            if not has_files:
+                worker.array_worker.statistics_file.remove_files()
+    torch.testing.assert_close(model[1].running_var, expected, rtol=0.3, atol=0)
+
+
+def test_order_of_registration_does_not_decide_whether_the_inputs_are_centered(tmp_path):
+    """WRONG-242"""
+    batches = create_batches(40, lambda images: images + 10)
+    first = train_plainly(create_resnet(1), 3 * batches, 0.001, lambda step: 1)
+    second = copy.deepcopy(first)
+    arguments = batches, 0.05, create_cosine(40)
+    train_in_worker(tmp_path / "first", first, *arguments, local_steps=10)
+    reversed_model = nn.ModuleList([second[3:], second[:3]])
+    train_in_worker(
+        tmp_path / "second", reversed_model, *arguments, local_steps=10, step=lambda _, *rest: take_step(second, *rest)
+    )
+    torch.testing.assert_close(second.state_dict(), first.state_dict())

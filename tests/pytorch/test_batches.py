@@ -1,6 +1,8 @@
 """The stream of batches restarts the loader, and does not replay it for a restarted worker."""
 
+import contextlib
 import dataclasses
+import fcntl
 import itertools
 import random
 import threading
@@ -380,3 +382,39 @@ def test_restart_releases_the_lock_of_an_epoch_that_reads_a_stored_generator():
                     yield int(value)
 
     assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=20) == VALUES
+
+
+@contextlib.contextmanager
+def hold_file_lock(path):
+    with path.open("w") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
+
+
+@pytest.mark.parametrize("is_delegating", [True, False], ids=["HANG-134", "HANG-142"])
+@pytest.mark.parametrize(
+    "has_file_lock",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="HANG-134: file lock")),
+    ],
+)
+def test_restart_releases_an_external_lock_of_an_epoch_that_reads_a_stored_generator(
+    tmp_path, has_file_lock, is_delegating
+):
+    lock = threading.Lock()
+
+    class LockingStream(IterableDataset):
+        def __init__(self):
+            self.samples = (value for value in VALUES)
+
+        def __iter__(self):
+            assert not lock.locked()
+            with hold_file_lock(tmp_path / "lock") if has_file_lock else lock:
+                if is_delegating:
+                    self.samples = (value for value in VALUES)
+                    yield from self.samples
+                for value in self.samples:
+                    yield int(value)
+
+    assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=10) == VALUES[50 * is_delegating :][:100]

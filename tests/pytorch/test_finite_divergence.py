@@ -38,6 +38,27 @@ def test_scale_does_not_collapse(tmp_path, fault, is_fused):
     assert model.weight.item() == pytest.approx(0.8**20, rel=0.01)
 
 
+def test_scale_of_a_scaler_that_is_created_during_the_run_does_not_collapse(tmp_path):
+    """HANG-240"""
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with (
+        start_cluster(tmp_path, model, rounds=2, local_steps=10, algorithm=PLAIN_AVERAGE) as cluster,
+        Worker(model, optimizer, cluster.config.path, index=0) as worker,
+    ):
+        for index, _ in enumerate(worker.iterate([None])):
+            if index in (0, 20):
+                scaler = torch.amp.GradScaler("cpu", init_scale=1)
+            scaler.scale(model.weight.half().square().float().sum() / 2).backward()
+            if index % 2:
+                scaler.step(optimizer)
+                scaler.update()
+                optimizer.zero_grad()
+            if index == 25:
+                model.weight.data += 1e5
+    assert model.weight.item() == pytest.approx(0.8**20, rel=0.01)
+
+
 def take_finite_step(model, optimizer, factor):
     optimizer.zero_grad()
     if (loss := factor * model.weight.pow(4).sum()).isfinite():

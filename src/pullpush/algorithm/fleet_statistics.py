@@ -148,9 +148,17 @@ class FleetStatistics:
         self._reset_measurements()
 
     def export_state(self) -> Doubles | None:
-        """Returns what a restarted worker cannot measure, or None if the inputs are centered."""
+        """Returns what a restarted worker cannot measure, if anything."""
+        state = self._export_large_means()
+        if (self._is_pretrained & self._is_calibrating).any():  # Also after the round that unfreezes the last layer.
+            has_run = self._get_is_measured() | self._was_deferred
+            frozen_buffers = np.where(self._is_pretrained & ~has_run, self._committed, np.nan)
+            state = np.concatenate([[-len(self._epsilons)], *frozen_buffers, state])
+        return state if len(state) else None
+
+    def _export_large_means(self) -> Doubles:
         if self._has_centered_inputs:
-            return None
+            return np.empty(0)
         arrays = *self._last_offsets, self._peak_own_means, self._peak_committed_means
         flag = math.nan if self.has_single_class is None else self.has_single_class
         scalars = self._last_offsets_round, flag, *self._peak_learning_rates.values()
@@ -158,7 +166,10 @@ class FleetStatistics:
 
     def import_state(self, state: Doubles) -> None:
         """Takes a result of `export_state` before the first `begin_round`. Ignores one of other layers."""
-        if state[0] != len(self._epsilons):
+        if state[0] == -len(self._epsilons):
+            frozen_buffers, state = np.split(state[1:], [2 * len(self._epsilons)])
+            self._committed = frozen_buffers.reshape(2, -1)
+        if len(state) == 0 or state[0] != len(self._epsilons):
             return
         arrays, scalars = np.split(state[1:].copy(), [4 * len(self._epsilons)])
         self._last_offsets, (self._peak_own_means, self._peak_committed_means) = arrays.reshape(2, 2, -1)
@@ -268,7 +279,9 @@ class FleetStatistics:
             inverse_deviations = np.exp(-reference[1])
             self._raise_peaks(self._peak_own_means, self._start[0] * inverse_deviations)
             self._raise_peaks(self._peak_committed_means, self._committed[0] * inverse_deviations * ~self._is_initial)
-            input_mean = max(self._peak_own_means[0], self._peak_committed_means[0])
+            first_layer = 0 if self._count_skipped_layers() else next(iter(self.call_order), 0)
+            channel = np.searchsorted(self._layer_indices, first_layer)
+            input_mean = max(self._peak_own_means[channel], self._peak_committed_means[channel])
             initial_mean = np.max(self._peak_own_means, where=self._is_initial, initial=0)
             self._has_centered_inputs &= bool(max(input_mean, initial_mean / 2) <= MAX_CENTERED_MEAN)
         if self._round_number > 1 and self._is_calibrating.any():

@@ -70,7 +70,8 @@ def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[Tenso
         tensors[name] = np.require(values, requirements=["ALIGNED"]).reshape(entry["shape"])
         if not np.isfinite(tensors[name]).all():
             raise ConfigError(
-                f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False"
+                f"{path}: tensor {name!r} holds NaN or infinity; register a constant mask with persistent=False, "
+                "and initialize quantization observers with a forward pass before creating the Worker"
             )
     metadata = header.get("__metadata__") or {}
     if _SPECS_KEY not in metadata:

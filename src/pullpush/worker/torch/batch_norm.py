@@ -56,10 +56,7 @@ class FleetBatchNorm:
 
     def begin_round(self, round_number: int, learning_rate: ArrayLike) -> None:
         """Starts from the model's buffers, which must be the committed ones."""
-        if not self._normalizers:  # The script may have replaced the layers, as `convert_sync_batchnorm` does.
-            layers: list[Any] = list(filter(is_batch_norm, self._model.modules()))
-            if [len(layer.running_mean) for layer in layers] == self._channel_counts:
-                self._layers = layers
+        self._adopt_replaced_layers()
         self._widen_window()
         # Moving or casting a model replaces its buffers.
         means = [mean for mean, _ in self._get_buffers()]
@@ -202,6 +199,14 @@ class FleetBatchNorm:
         for normalizer in self._normalizers:
             normalizer.averaging_rate = self.statistics.averaging_rate
         return True
+
+    def _adopt_replaced_layers(self) -> None:
+        """The script may have replaced the layers, as `convert_sync_batchnorm` does."""
+        layers: list[Any] = list(filter(is_batch_norm, self._model.modules()))
+        if layers != self._layers and [len(layer.running_var) for layer in layers] == self._channel_counts:
+            self._layers = layers
+            self._redirection.close()
+            self._redirected_means = []
 
     def _redirect_layers(self, means: list[Tensor]) -> None:
         self._redirection.close()

@@ -72,6 +72,7 @@ def has_own_statistics(module: nn.Module) -> bool:
 def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> Iterator[None]:
     """Has each layer call its handler in training mode. Copies and pickles of the model are not affected."""
     with ExitStack() as stack:
+        stack.callback(_replace_registered_aliases, model)
         mean_ids = set()
         for layer, handler in handlers.items():
             mean = dict(layer.named_buffers(recurse=False))["running_mean"]
@@ -93,6 +94,13 @@ def redirect_calls(model: nn.Module, handlers: Mapping[nn.Module, Handler]) -> I
                         stack.callback(vars(module).pop, name)
                         vars(module)[name] = partial(_call_script_method, module, name, {})
         yield
+
+
+def _replace_registered_aliases(model: nn.Module) -> None:
+    """A layer from `convert_sync_batchnorm` has the alias as its buffer, and would go on calling the handler."""
+    for module in model.modules():
+        if isinstance(module, _BatchNorm) and isinstance(alias := module._buffers.get("running_mean"), _RunningMean):
+            module._buffers["running_mean"] = alias.buffer
 
 
 def _find_script_modules() -> list[nn.Module]:

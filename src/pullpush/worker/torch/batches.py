@@ -14,7 +14,7 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.batch_fingerprint import Fingerprint, compute_fingerprint, find_equal_arrays
-from pullpush.worker.torch.stream_delegation import find_shared_delegate, list_nested_iterators
+from pullpush.worker.torch.stream_delegation import find_shared_delegate, holds_lock, list_nested_iterators
 
 Batch = TypeVar("Batch")
 
@@ -153,7 +153,8 @@ def _resume_stream(
         if isinstance(delegate, Generator) and id(delegate) in stored_iterators:
             continued_epochs.append(source)
         reads_stored_iterator = not stored_iterators.keys().isdisjoint(map(id, list_nested_iterators(source)))
-        if continued_epochs or ((delegate is not None or reads_stored_iterator) and not has_lock):
+        is_shared = delegate is not None or reads_stored_iterator
+        if continued_epochs or (is_shared and not has_lock and not holds_lock(source)):
             kept_iterators.append(source)
         batches.extend(new_batches)
         return compute_fingerprint(new_batches)

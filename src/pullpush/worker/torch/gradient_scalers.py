@@ -1,7 +1,5 @@
 """Repairs a gradient scaler after a divergence: see journal/hang-132-collapsed-scale.md."""
 
-from functools import cached_property
-
 from torch.amp.grad_scaler import GradScaler
 
 from pullpush.worker.torch.instances import find_instances
@@ -18,6 +16,7 @@ class GradientScalers:
 
     def __init__(self) -> None:
         self._batch_count = 0
+        self._scalers: list[GradScaler] | None = None
 
     def count_batch(self) -> bool:
         """Call after a batch without a step. Returns whether a scale had collapsed; it has then been reset."""
@@ -26,12 +25,14 @@ class GradientScalers:
 
     def reset_scales(self, min_scale: float) -> bool:
         """Returns whether any scale was below `min_scale`. One that is too high only costs a few skipped steps."""
+        if self._scalers is None:
+            self._scalers = find_instances(GradScaler)
         used_scalers = (scaler for scaler in self._scalers if getattr(scaler, "_scale", None) is not None)
         scalers = [scaler for scaler in used_scalers if scaler.get_scale() < min_scale]
         for scaler in scalers:
             scaler.load_state_dict(scaler.state_dict() | {"scale": _RESET_SCALE})
         return bool(scalers)
 
-    @cached_property
-    def _scalers(self) -> list[GradScaler]:
-        return find_instances(GradScaler)
+    def invalidate_cache(self) -> None:
+        """Makes the next check search for scalers again, which is too slow for every check."""
+        self._scalers = None

@@ -1,8 +1,10 @@
 """Finds what an open epoch delegates to. Python closes a dropped generator, and `yield from` passes that on."""
 
 import gc
+from _thread import LockType
 from collections.abc import Iterator
-from types import FrameType, GeneratorType
+from multiprocessing.synchronize import Lock
+from types import BuiltinMethodType, FrameType, GeneratorType, MethodType
 
 
 def find_shared_delegate(epoch: object) -> object | None:
@@ -14,6 +16,13 @@ def find_shared_delegate(epoch: object) -> object | None:
                 if referrer is not iterators and type(referrer) not in (GeneratorType, FrameType):
                     return iterator.gi_yieldfrom
     return None
+
+
+def holds_lock(epoch: object) -> bool:
+    """Returns whether a generator of `epoch` is suspended in the `with` block of a lock that is not reentrant."""
+    generators = [iterator for iterator in list_nested_iterators(epoch) if isinstance(iterator, GeneratorType)]
+    methods = [value for value in gc.get_referents(*generators) if isinstance(value, BuiltinMethodType | MethodType)]
+    return any(isinstance(method.__self__, LockType | Lock) for method in methods)
 
 
 def list_nested_iterators(epoch: object) -> list[object]:

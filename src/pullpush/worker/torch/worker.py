@@ -241,6 +241,7 @@ class Worker:
         elif not self._stall_detector.count_batch():
             return True
         else:
+            self._scalers.invalidate_cache()
             self._has_overflowed = self._has_excessive_weights()
         if self._has_overflowed:
             # The loop skips every step from here on. The servers refuse this update, which resets the worker.
@@ -332,6 +333,7 @@ class Worker:
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
             self._has_overflowed = False
             self._reset_optimizer()
+            self._scalers.invalidate_cache()
             self._scalers.reset_scales(min_scale=1)
             if self._batch_norm:
                 self._batch_norm.statistics.reset()
