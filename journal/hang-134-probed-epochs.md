@@ -13,7 +13,11 @@ If that is a generator from before the epoch, the stream cannot restart, so the 
 **Rejected, on paper.** Going on in the same epoch for every shared iterator would replay a stream that stores a new generator, or rewinds a file, in each epoch.
 Storing the first batch's fingerprint on disk would not help a replaced host.
 
-**Cost.** After round 1, each call of `iterate` on a delegating stream scans Python's objects a few times. An epoch that both holds a lock that is not an attribute, and stores its own generator or file in an attribute,
-and delegates to it, is still kept, and blocks the next.
+**Cost.** After round 1, each call of `iterate` on a delegating stream scans Python's objects a few times.
 
-**Test.** `test_restart_*` in tests/pytorch/test_batches.py.
+**Other locks.** An epoch that stores its own generator or file in an attribute and delegates to it is kept, so a lock that is not an attribute blocked the next one. The worker now also drops an epoch
+that is suspended in the `with` block of a `threading` or `multiprocessing` lock.
+
+**Open.** It cannot see a file lock, or one that the epoch has acquired by a call. Opening no second epoch after any pending `with` or `finally` would replay every stream that stores its open file.
+
+**Test.** `test_restart_*` in tests/pytorch/test_batches.py. The cases with a file lock are expected to fail.

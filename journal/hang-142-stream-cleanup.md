@@ -9,6 +9,6 @@ A stream that reads a stored generator inside `contextlib.closing` ended a resta
 
 **Rejected, on paper.** Going on in that epoch would replay a stream in fixed order that only takes numbers from such a generator. A test covers that.
 
-**Cost.** By reading, such an epoch that holds another lock blocks the next, as in 0.2.1.
+**Open.** Such an epoch blocks the next if it holds a lock that the worker [cannot see](hang-134-probed-epochs.md), as in 0.2.1.
 
 **Test.** `test_restart_does_not_run_the_cleanup_*` in `tests/pytorch/test_batches.py`.

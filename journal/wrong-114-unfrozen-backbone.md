@@ -10,6 +10,6 @@ takes its first step as plain BatchNorm, and is judged on that batch. If its buf
 runs on the committed statistics and measures the offsets. Two of the tester's cases end at 95.6 and 93.8%, from 55 and 52%. With skewed labels on the same input range, a run ends at 84.0% (0.2.1: 83.5%).
 
 **Cost.** One step of an unfrozen layer uses its batch's statistics. While a pretrained layer is in training mode but never called, the worker reads a counter from the device at each step.
-A worker that restarts in the round of the unfreezing has only the wide limits.
+[WRONG-241](wrong-241-restart-before-unfreezing.md) covers a restart in the round of the unfreezing.
 
 **Test.** `test_backbone_that_is_unfrozen_on_another_input_range` in tests/pytorch/test_batch_norm_fine_tuning.py.

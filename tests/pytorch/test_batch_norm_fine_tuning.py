@@ -115,3 +115,11 @@ def test_linear_layer_with_new_and_smaller_weights():
     model[1][0].weight.data *= 0.3
     run_forward_passes(model, lambda _: model(inputs))
     assert_buffers_fit(model, inputs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-60: a worker takes the drift for its skew")
+def test_warm_start_removes_the_drift_of_the_buffers():
+    backbone = create_backbone()
+    backbone[2][1].running_var *= 0.7**2
+    run_forward_passes(backbone, lambda _: backbone(IMAGES))
+    assert_buffers_fit(backbone, IMAGES)

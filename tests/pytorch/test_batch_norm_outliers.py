@@ -22,15 +22,28 @@ ALGORITHM = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet")
 WINDOW = 10
 
 
-@pytest.mark.parametrize(("outlier_step", "is_compiled"), [(40, False), (50, False), (59, False), (50, True)])
-def test_one_unscaled_batch_does_not_change_the_export(tmp_path, outlier_step, is_compiled):
+@pytest.mark.parametrize(
+    ("outlier_steps", "is_compiled"),
+    [
+        ([40], False),
+        ([50], False),
+        ([59], False),
+        ([50], True),
+        pytest.param(
+            range(41, 58),
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-240: a long burst"),
+        ),
+    ],
+)
+def test_unscaled_batches_do_not_change_the_export(tmp_path, outlier_steps, is_compiled):
     def train_worker(index):
         model = create_classifier()
         optimizer = torch.optim.SGD(model.parameters(), 0.01, 0.9)
         forward = torch.compile(model, backend="aot_eager", fullgraph=True) if is_compiled else model
         with Worker(model, optimizer, cluster.config.path, scheduler=lambda count: 0.5**count, index=index) as worker:
             for step, (inputs, labels) in enumerate(worker.iterate(create_batches(index))):
-                factor = 1000 if (index, step) == (0, outlier_step) else 1
+                factor = 1000 if index == 0 and step in outlier_steps else 1
                 take_step(forward, optimizer, (factor * inputs, labels))
 
     torch.compiler.reset()

@@ -418,3 +418,23 @@ def test_restart_releases_an_external_lock_of_an_epoch_that_reads_a_stored_gener
                     yield int(value)
 
     assert take_values(DataLoader(LockingStream(), 10), 5, batch_count=10) == VALUES[50 * is_delegating :][:100]
+
+
+@pytest.mark.parametrize("attribute", ["shuffle", "generator", "source"])
+@pytest.mark.parametrize(
+    "create_generator",
+    [lambda _: random, lambda _: np.random, random.Random, np.random.RandomState, np.random.default_rng],
+)
+def test_sampler_that_shuffles_without_torch_gets_a_new_order_after_each_restart(create_generator, attribute):
+    """WRONG-245"""
+
+    def read_order(past_step_count):
+        random.seed(0)
+        np.random.seed(0)
+        generator = create_generator(0)
+        sampler = CustomSampler(lambda: sorted(VALUES, key=lambda _: generator.random()))
+        setattr(sampler, attribute, generator)
+        return tuple(take_values(DataLoader(VALUES, 10, sampler=sampler), past_step_count, batch_count=20))
+
+    orders = {read_order(past_step_count) for past_step_count in (0, 5, 10)}
+    assert [sorted(order) for order in orders] == [VALUES] * 3

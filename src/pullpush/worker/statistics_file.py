@@ -1,4 +1,4 @@
-"""Keeps the state of a worker's `FleetStatistics` across restarts. See journal/wrong-160-restart-off-center.md."""
+"""Keeps a worker's `FleetStatistics` or learning rates across restarts. See journal/wrong-160-restart-off-center.md."""
 
 import contextlib
 from pathlib import Path
@@ -14,9 +14,9 @@ _DIGEST_SIZE = 32
 class StatisticsFile:
     """Holds float64 values and a digest of those and the run's id. It is not synced, and no method raises OSError."""
 
-    def __init__(self, directory: Path, run_id: str, index: int) -> None:
-        self._path = directory / f"worker-{index}.statistics"
-        self._temporary_path = directory / f"worker-{index}.statistics.tmp"
+    def __init__(self, directory: Path, run_id: str, index: int, suffix: str = "statistics") -> None:
+        self._path = directory / f"worker-{index}.{suffix}"
+        self._temporary_path = directory / f"worker-{index}.{suffix}.tmp"
         self._run_id = run_id.encode()
 
     def load_state(self) -> Doubles | None:

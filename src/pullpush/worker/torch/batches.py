@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import pickle
 import random
 import time
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sized
@@ -41,7 +42,7 @@ def repeat_batches(
             components.append(batch_sampler)
             batch_sampler, sampler = sampler, getattr(sampler, "sampler", None)
         components += [part, sampler, batch_sampler, getattr(part, "dataset", None)]
-        is_shuffled |= hasattr(sampler, "generator") or bool(getattr(sampler, "shuffle", False))
+        is_shuffled |= _is_reshuffled(sampler)
         if _is_custom_sampler(sampler) or _is_custom_sampler(batch_sampler):
             custom_samplers.append(sampler if batch_sampler is None else batch_sampler)
     skipped_count = 0
@@ -55,10 +56,13 @@ def repeat_batches(
             position = past_step_count % max(length, 1)
             if not is_shuffled and not custom_samplers:
                 skipped_count = position
-            elif not is_shuffled and all(
-                _has_fixed_start(part, components, past_step_count) for part in custom_samplers
-            ):
-                resumed_stream = _skip_stream(loader, position)  # An endless sampler can claim any length.
+            elif not is_shuffled:
+                states = [(part, _read_state(part)) for part in _list_other_generators(components)]
+                if all(_has_fixed_start(part, components, past_step_count) for part in custom_samplers):
+                    resumed_stream = _skip_stream(loader, position)  # An endless sampler can claim any length.
+                else:
+                    used_generators = [part for part, state in states if _read_state(part) != state]
+                    _reseed_other_generators(used_generators, [worker_index, past_step_count])
         elif not isinstance(loader, Iterator):
             resumed_stream = _resume_stream(loader, components, past_step_count, is_first_call, kept_iterators)
     for epoch in itertools.count(past_step_count):
@@ -96,6 +100,13 @@ def _list_members(wrapper: object, member_type: type = DataLoader) -> Iterator[o
         if isinstance(value, list | tuple | dict):
             members = dict.values(value) if isinstance(value, dict) else value
             yield from (member for member in members if isinstance(member, member_type))
+
+
+def _is_reshuffled(sampler: object) -> bool:
+    """Returns whether `_reseed_generators` or `_set_epoch` is known to change the order."""
+    if isinstance(getattr(sampler, "generator", False), torch.Generator | None):
+        return True
+    return bool(getattr(sampler, "shuffle", False)) and hasattr(sampler, "set_epoch")
 
 
 def _is_custom_sampler(sampler: object) -> bool:
@@ -233,10 +244,33 @@ def _skip_stream(loader: Iterable[Batch], count: int) -> Iterator[Batch]:
     return _skip_stream(loader, count % skipped_count) if 0 < skipped_count < count else stream
 
 
-def _reseed_generators(components: list[Any], entropy: list[int]) -> None:
-    def derive_seed(seed: int) -> int:
-        return int(np.random.SeedSequence([seed, *entropy]).generate_state(1)[0])
+def _derive_seed(seed: int, entropy: list[int]) -> int:
+    return int(np.random.SeedSequence([seed, *entropy]).generate_state(1)[0])
 
-    torch.manual_seed(derive_seed(torch.initial_seed()))
+
+def _reseed_generators(components: list[Any], entropy: list[int]) -> None:
+    torch.manual_seed(_derive_seed(torch.initial_seed(), entropy))
     for generator in _list_generators(components):
-        generator.manual_seed(derive_seed(generator.initial_seed()))
+        generator.manual_seed(_derive_seed(generator.initial_seed(), entropy))
+
+
+def _list_other_generators(components: list[Any]) -> list[Any]:
+    """Returns Python's and NumPy's global generators, and those among the attributes of `components`."""
+    members = [member for component in components for member in getattr(component, "__dict__", {}).values()]
+    classes = random.Random, np.random.RandomState, np.random.Generator
+    return [random, np.random, *(member for member in members if type(member) in classes)]
+
+
+def _read_state(generator: Any) -> bytes:
+    if generator is random:
+        return pickle.dumps(random.getstate())
+    return pickle.dumps(np.random.get_state() if generator is np.random else generator)
+
+
+def _reseed_other_generators(generators: list[Any], entropy: list[int]) -> None:
+    for generator in generators:
+        seed = _derive_seed(int(generator.random() * 2**53), entropy)
+        if isinstance(generator, np.random.Generator):
+            generator.bit_generator.state = type(generator.bit_generator)(seed).state
+        else:
+            generator.seed(seed)

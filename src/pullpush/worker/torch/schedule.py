@@ -9,10 +9,12 @@ from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
 import torch
 from torch.optim.lr_scheduler import ChainedScheduler, CosineAnnealingWarmRestarts, LambdaLR, LRScheduler, SequentialLR
 
 from pullpush.errors import ConfigError
+from pullpush.worker.statistics_file import StatisticsFile
 from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
 from pullpush.worker.torch.schedule_digest import compute_digest, describe_schedule, list_lengths
 from pullpush.worker.torch.schedule_fit import MIN_RATE
@@ -30,6 +32,7 @@ class Schedule:
     one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
     scheduler that does not fit the run or is more than a round ahead of it, and a rate that the loop assigns.
     `has_started` says that this worker has begun round 1 before, so that the rates can be a checkpoint from it.
+    `rates_file` keeps the rates across restarts once the loop has added a parameter group.
     """
 
     def __init__(
@@ -41,6 +44,7 @@ class Schedule:
         local_steps: int,
         *,
         has_started: bool = False,
+        rates_file: StatisticsFile | None = None,
     ) -> None:
         self._unit = select_unit(scheduler, unit, rounds, local_steps)
         if not isinstance(scheduler, LRScheduler):
@@ -60,6 +64,13 @@ class Schedule:
         self._has_started = has_started
         self._round_unit_error: ConfigError | None = None
         """Raised if the unit turns out to be rounds. In steps, the rates are those of a checkpoint from round 1."""
+        self._rates_file = rates_file
+        self._initial_group_count = len(optimizer.param_groups)
+        self._script_rates = [(math.nan, math.nan)] * self._initial_group_count
+        """By group, the rate with which the loop added it, and that rate over the highest of the earlier groups."""
+        state = rates_file.load_state() if rates_file else None
+        self._stored_rates = np.reshape([] if state is None else state, (-1, 3))
+        """By group, its last rate in the previous process, and its `_script_rates` there."""
         self._round_factor = 1.0
         self._description: list[float] | None = None
         self._options: list[dict[str, float]] = []
@@ -78,19 +89,53 @@ class Schedule:
         if self._scheduler:
             self._scheduler.__class__ = self._scheduler_class
 
+    @property
+    def has_new_groups(self) -> bool:
+        """Whether the script has added a parameter group that `adopt_new_groups` must position."""
+        return self._scheduler is not None and len(self._optimizer.param_groups) > len(self._script_rates)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def adopt_new_groups(self) -> None:
+        """A restarted worker adds a group later than the others did, so the group takes its stored relative rate."""
+        if not self.has_new_groups:
+            return
+        groups, stored = self._optimizer.param_groups, self._stored_rates
+        function = self._scheduler.lr_lambdas[0] if isinstance(self._scheduler, _FunctionScheduler) else None
+        for index in range(len(self._script_rates), len(groups)):
+            group = groups[index]
+            rate = get_learning_rate(group)
+            self._script_rates.append((rate, rate / (max(_read_rates(self._optimizer)[:index]) or math.nan)))
+            is_unedited = np.isclose(stored[index : index + 1, 1:], self._script_rates[index], atol=0).any()
+            if is_unedited and stored[:index, 0].max() > 0:
+                reference = int(stored[:index, 0].argmax())
+                rate = float(groups[reference]["initial_lr" if function else "lr"])
+                rate *= float(stored[index, 0] / stored[reference, 0])
+            if function:
+                group["initial_lr"] = rate
+                rate *= function(self._position)
+            _assign_options(group, {_RATE_NAME: rate})
+        self._store_rates()
+
+    def _store_rates(self) -> None:
+        # A restarted worker keeps the file until it has added all of its groups again.
+        if self._rates_file and len(self._script_rates) >= max(self._initial_group_count + 1, len(self._stored_rates)):
+            pairs = zip(_read_rates(self._optimizer), self._script_rates, strict=False)
+            self._rates_file.save_state(np.array([(rate, *script_rates) for rate, script_rates in pairs]))
+
     def begin_round(self, schedule_round: int) -> None:
         """Sets the rates for the first step of a round, which may be the current round again."""
         if not self._scheduler:
             check_scheduler(self._optimizer, None, None)  # The script may have created one after the Worker.
             self._record_rates()
             return
+        self.adopt_new_groups()
         self._schedule_round = schedule_round
         position = schedule_round * self._get_round_length()
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = _get_position(self._scheduler)
             self._adopt_rates(self._scheduler, schedule_round)
         elif position < self._position:
-            self._restore_round_state(self._scheduler)
+            self._repeat_round(self._scheduler)
         self._check_position()
         with _ignore_order_warning():
             if position < self._position and self._unit:
@@ -98,6 +143,7 @@ class Schedule:
             self._advance_scheduler(position)
         self._save_round_state(self._scheduler)
         self._record_rates()
+        self._store_rates()
         group = self._optimizer.param_groups[0]
         self._round_factor = get_learning_rate(group) / float(group.get("initial_lr") or 1)
 
@@ -116,7 +162,7 @@ class Schedule:
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""
-        # The loop may add a group, whose options are recorded at the next step.
+        self.adopt_new_groups()  # Their options are recorded at the next step.
         for index, (options, group) in enumerate(zip(self._options, self._optimizer.param_groups, strict=False)):
             for name, actual in _read_options(group).items():
                 if actual != (expected := options.get(name, actual)):
@@ -277,6 +323,15 @@ class Schedule:
         self._round_state = self._copy_state(([part.state_dict() for part in parts], group_options), parts)
         self._round_position = self._position
 
+    def _repeat_round(self, scheduler: LRScheduler) -> None:
+        """A group that was added during the round returns by the same factor as the saved groups."""
+        rates, saved_count = _read_rates(self._optimizer), len(self._round_state[1])
+        self._restore_round_state(scheduler)
+        if (reference := max(rates[:saved_count])) > 0:
+            saved_rates = _read_rates(self._optimizer)[:saved_count]
+            for group, rate in zip(self._optimizer.param_groups[saved_count:], rates[saved_count:], strict=True):
+                _assign_options(group, {_RATE_NAME: rate * max(saved_rates) / reference})
+
     def _restore_round_state(self, scheduler: LRScheduler) -> None:
         parts = _list_parts(scheduler)
         states, group_options = self._copy_state(self._round_state, parts)
@@ -327,9 +382,18 @@ class Schedule:
             self._position += 1
 
 
+class _FunctionScheduler(LambdaLR):
+    """Also applies the function to the parameter groups that are added later."""
+
+    def get_lr(self) -> list[Any]:
+        added_groups = self.optimizer.param_groups[len(self.base_lrs) :]
+        added_rates = [group["initial_lr"] * self.lr_lambdas[0](self.last_epoch) for group in added_groups]
+        return [*super().get_lr(), *added_rates]
+
+
 def _create_scheduler(optimizer: torch.optim.Optimizer, function: Callable[[int], float] | None) -> LRScheduler | None:
     # LambdaLR's state dict would include the attributes of any callable but a plain function.
-    return LambdaLR(optimizer, lambda position: function(position)) if function else None
+    return _FunctionScheduler(optimizer, lambda position: function(position)) if function else None
 
 
 @contextlib.contextmanager

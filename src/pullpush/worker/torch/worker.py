@@ -122,6 +122,7 @@ class Worker:
             run.rounds,
             run.local_steps,
             has_started=self._start_marker.has_started,
+            rates_file=self.array_worker.rates_file,
         )
         self._correction: DriftCorrection
         self._averaged_parameters: set[torch.Tensor] = set()
@@ -183,6 +184,8 @@ class Worker:
                 "iterate(), not around it, or close the Worker before training further"
             )
         self._is_stepping = True
+        if self._schedule.has_new_groups:
+            self._schedule.adopt_new_groups()
         self._group_state.begin_step()
         if not self._has_begun:
             self._initial_samples = None  # A trial step, as before timing or compiling, is meant to be discarded.
