@@ -15,7 +15,7 @@ At the end of the window, all layers' averages return to the step before it.
 
 **Failed attempt.** Only rewinding the averages left 71 and 74%, because of the gradient.
 
-**Cost.** Five small operations for each layer and batch, one copy of the averages for each step, and a reduction over the input in a compiled model. A lasting jump of the scale reaches the buffers up to three windows later.
+**Cost.** Nine small operations for each layer and batch, one copy of the averages for each step, and a reduction over the input in a compiled model. A lasting jump of the scale reaches the buffers up to three windows later.
 
 **Open.** Outliers in more than three windows in a row count as such a lasting jump, and those in a layer's first eight steps after a start or a missed round have no peak to be compared with.
 Forty unscaled batches in round 9 exported 66%.

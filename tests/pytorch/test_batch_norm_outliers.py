@@ -17,6 +17,7 @@ from harness.torch_training import (
 )
 from pullpush import Worker
 from pullpush.algorithm.outlier_batches import MAX_CONSECUTIVE_WINDOWS, OutlierDetector
+from pullpush.worker.torch.normalizer import Normalizer
 
 ALGORITHM = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet")
 WINDOW = 10
@@ -81,3 +82,13 @@ def test_growth_alternating_sources_and_a_rare_feature_are_not_outliers():
     variances[3::4] *= 1000
     variances[50, 0] *= 1e6
     assert list_usable_step_counts(variances) == [WINDOW] * 10
+
+
+def test_gradual_growth_within_a_window_keeps_the_committed_statistics():
+    normalizer = Normalizer(torch.zeros(8), 1e-5, 0.2, torch.zeros(1))
+    normalizer.coefficients[1] = 1
+    normalizer.square_limits.fill_(25)
+    inputs = torch.randn(64, 8, generator=torch.Generator().manual_seed(0))
+    for factor in (1, 3, 9, 27):
+        torch.testing.assert_close(normalizer.normalize(factor * inputs, None, None), factor * inputs)
+    assert not normalizer.normalize(1000 * inputs, None, None).any()

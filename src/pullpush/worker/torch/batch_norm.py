@@ -281,16 +281,14 @@ class FleetBatchNorm:
         self._deferred_indices = [*self._list_layer_indices(self.statistics.is_deferred), *self._remeasured_indices]
         self._remeasured_indices.clear()
         self._load_coefficients()
+        limits = torch.from_numpy(self._outlier_detector.compute_limits()).split(self._channel_counts)
+        torch._foreach_copy_([normalizer.square_limits for normalizer in self._normalizers], limits)
 
     def _load_coefficients(self) -> None:
-        arrays = (
-            self.statistics.compute_coefficients(),
-            self.statistics.compute_coefficients(is_outlier=True),
-            self._outlier_detector.compute_limits(),
-        )
+        arrays = self.statistics.compute_coefficients(), self.statistics.compute_coefficients(is_outlier=True)
         parts = [torch.from_numpy(array).split(self._channel_counts, dim=-1) for array in arrays]
         for normalizer, *values in zip(self._normalizers, *parts, strict=True):
-            targets = [normalizer.coefficients, normalizer.outlier_coefficients, normalizer.square_limits]
+            targets = [normalizer.coefficients, normalizer.outlier_coefficients]
             torch._foreach_copy_(targets, values)
 
     def _store_buffers(self, statistics: Doubles) -> None:

@@ -6,14 +6,14 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from pullpush.algorithm.outlier_batches import MAX_CHANNEL_FRACTION
+from pullpush.algorithm.outlier_batches import MAX_CHANNEL_FRACTION, MAX_SQUARE_RATIO
 from pullpush.worker.torch.hidden_channels import find_hidden_channels
 
 
 class Normalizer:
     """Normalizes batches and averages their statistics.
 
-    The output depends on no state that a forward pass changes, so activation checkpointing recomputes it exactly.
+    A batch's own forward pass does not change its output, so activation checkpointing recomputes it exactly.
     """
 
     def __init__(
@@ -81,6 +81,8 @@ class Normalizer:
     def select_coefficients(self, mean_squares: Tensor) -> Tensor:
         """Takes a batch's mean square in each channel. The committed statistics would pass on an outlier's size."""
         is_outlier = (mean_squares > self.square_limits).sum() > int(MAX_CHANNEL_FRACTION * self.mean.numel())
+        # The limits follow a gradual growth. Raising them does not change the verdict on a recomputed batch.
+        self.square_limits.clamp_(min=mean_squares * (MAX_SQUARE_RATIO * ~is_outlier))
         return torch.where(is_outlier, self.outlier_coefficients, self.coefficients)
 
     def _normalize_plainly(self, inputs: Tensor, gain: Tensor, bias: Tensor) -> Tensor:
