@@ -38,6 +38,7 @@ from pullpush.transport.credentials import OPERATOR
 _EXPIRY_WARNING = timedelta(days=30)
 _MAX_CLOCK_OFFSET_SECONDS = 10.0
 _MAX_PROBED_HOST_COUNT = 3
+_ROUND_ZERO_TIMEOUT_SECONDS = 30.0
 _SLOW_LINK_SECONDS = 10.0
 _RECORD_BYTES_PER_WORKER = 100
 _MANIFEST_BYTES_PER_TENSOR = 200
@@ -61,29 +62,45 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         while True:
             health = asyncio.run(probe_servers(config))
             member_problems = list(find_member_problems(config, health))
-            if (health.is_ready and not member_problems) or time.monotonic() >= deadline:
+            is_ready = health.is_ready and not member_problems
+            heads = [status.head for status in health.replicas.values() if status.head]
+            first_record = None
+            with contextlib.suppress(UnavailableError, ConfigError):
+                first_record = client.get_records(0, 0)[0] if heads else None
+            # Empty replicas are ready before round 0 commits.
+            extra_seconds = _ROUND_ZERO_TIMEOUT_SECONDS if is_ready else 0
+            if (is_ready and first_record) or time.monotonic() >= deadline + extra_seconds:
                 break
             time.sleep(1)
-        heads = [status.head for status in health.replicas.values() if status.head]
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
         revoked = client.get_revoked_workers().union(head.revoked if head else ())
         findings = check_placement(config, revoked, head.membership if head else None)
         findings += check_certificates(config, now)
         findings += [Finding("error", "placement", problem) for problem in member_problems]
-        manifest = None
-        if head:
+        manifest = first_record.manifest if first_record else None
+        if first_record and manifest:
             try:
-                with contextlib.suppress(UnavailableError):
-                    manifest = client.get_manifest()
-                    check_initial_model(config, client.get_records(0, 0)[0])
-                    manifest.check_config(config)
+                check_initial_model(config, first_record)
+                manifest.check_config(config)
             except ConfigError as error:
                 findings.append(Finding("error", "model", str(error)))
+        elif not health.problems:
+            problem = "cannot be read" if heads else "is not committed"
+            message = f"round 0 {problem}, so it was not compared; {_read_leader_state(client)}"
+            findings.append(Finding("error" if is_ready else "warning", "model", message))
     if not (head and head.commit.is_final):
         findings += check_deadline(config, health, now)
     findings += [*_check_hosts(config, health), *asyncio.run(_check_links(config, health, layout))]
     return findings + list(check_disks(config, layout, health.replicas, manifest))
+
+
+def _read_leader_state(client: Client) -> str:
+    try:
+        status = client.get_status()
+    except PullPushError as error:
+        return str(error)
+    return f"{status.state}: {status.reason}"
 
 
 def check_deadline(config: Config, health: ServerHealth, now: datetime) -> Iterator[Finding]:
