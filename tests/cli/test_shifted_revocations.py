@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, RunFailedError
 from pullpush.inspection.summary import write_run_outputs
 from pullpush.launcher.deploy.revocations import find_first_revision, find_run_worker_count
 from pullpush.transport.credentials import record_revocations
@@ -68,6 +68,44 @@ def test_template_whose_revoked_workers_key_was_shifted_is_refused(tmp_path, tem
     set_worker_hosts(tmp_path / "next" / "cluster.toml", HOSTS[1:])
     with pytest.raises(ConfigError, match=r"set it to \[0\]"):
         create_next_run(tmp_path, tmp_path / "next" / "cluster.toml", "last")
+
+
+def test_shift_after_an_incomplete_init_is_refused(tmp_path, template):
+    """SECURITY-35"""
+    record_revocations(Config.load(template), [1])
+    path = tmp_path / "next" / "cluster.toml"
+    with pytest.raises(ConfigError, match="is missing"):
+        run_command("init", path, "--template", template)
+    set_worker_hosts(path, HOSTS[1:])
+    with pytest.raises(ConfigError, match=r"set it to \[0\]"):
+        run_command("init", path, "--initial-model", tmp_path / "start.safetensors")
+    document = Config.load(path).document
+    replace(document, run=replace(document.run, revoked_workers=(0,))).save(path)
+    run_command("init", path, "--initial-model", tmp_path / "start.safetensors")
+    assert {bundle.name for bundle in path.parent.glob("bundles/*")} == {"127.0.0.1", "third", "fourth"}
+
+
+@pytest.mark.parametrize("command", ["archive", "wait"])
+def test_revocation_from_another_machine_outlasts_the_servers(tmp_path, command):
+    """SECURITY-36"""
+    run = RunSettings(rounds=50, quorum=1, deadline_seconds=0.1)
+    with start_array_cluster(tmp_path / "night", TENSORS, run, worker_count=2) as cluster:
+        path = cluster.config.path
+        second = shutil.copytree(path.parent, tmp_path / "second", ignore=shutil.ignore_patterns("data"))
+        with pullpush.Client(second / "cluster.toml", timeout_seconds=180) as client:
+            client.revoke(1)
+        if command == "archive":
+            run_command("archive", path, tmp_path / "archive")
+        else:
+            with pytest.raises(RunFailedError), pullpush.ArrayWorker(TENSORS, path, index=0) as worker:
+                while worker.begin_round():
+                    worker.parameters[:] = np.nan
+                    worker.finish_round(500, 1.0)
+            with pytest.raises(RunFailedError):
+                run_command("wait", path)
+    shutil.rmtree(path.with_name("data"))  # As if the servers ran on other hosts.
+    create_next_run(tmp_path, path)
+    assert Config.load(tmp_path / "next" / "cluster.toml").revoked_workers == {1}
 
 
 def test_template_without_bundles_is_compared_with_its_summary(tmp_path, template):

@@ -39,6 +39,8 @@ from pullpush.transport.credentials import AUTHORITY
 
 DEFAULT_FIRST_PORT = 7400
 _OWNER_FILE_NAME = "cluster-file.name"
+_BASELINE_FILE_NAME = "cluster-file.baseline"
+"""The file as `--template` wrote it. It defines the revoked indices until an `init` has written bundles."""
 _SHIFT_REMEDY = (
     "undo the edit of [[workers]]. To drop a host, edit the file that `init --template` writes and run `init`"
 )
@@ -71,6 +73,8 @@ class ClusterPlan:
             create_directory(path.parent)
             config.document.save(path)
             _claim_credentials(config)
+            if config.revoked_workers:
+                config.document.save(config.credentials_directory / _BASELINE_FILE_NAME)
             return config
         config = Config.load(path)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
@@ -221,6 +225,11 @@ def _load_newest_bundle(config: Config, worker_count: int | None = None) -> Conf
     return next((version for version in versions if worker_count in (None, version.worker_count)), None)
 
 
+def _load_baseline(config: Config) -> Config | None:
+    path = config.credentials_directory / _BASELINE_FILE_NAME
+    return Config.load(path) if path.exists() else None
+
+
 def _list_workers(version: Config) -> list[tuple[str, int]]:
     """Returns the host of each worker index, and the worker's rank on it."""
     ranks: dict[str, Iterator[int]] = defaultdict(itertools.count)
@@ -271,7 +280,7 @@ def _check_revoked_indices(config: Config, *, is_template: bool) -> None:
         retained = {index for index, worker in enumerate(new_workers) if index in indices and worker in old_workers}
         return None if retained == expected else sorted(expected)
 
-    if not (previous := _load_newest_bundle(config)):
+    if not (previous := _load_newest_bundle(config) or _load_baseline(config)):
         return
     old_workers, new_workers = _list_workers(previous), _list_workers(config)
     if is_template or new_workers[: len(old_workers)] != old_workers:

@@ -5,6 +5,7 @@ from typing import Any
 
 from pullpush.client import Client
 from pullpush.config import Config
+from pullpush.errors import RunFailedError
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import check_output_files, write_run_outputs
 from pullpush.launcher.initial_model import check_initial_model
@@ -15,15 +16,24 @@ def wait_for_run(cluster_file: Path) -> dict[str, Any]:
     """Returns the summary after the final round or `finish_by`, and writes the output files beside `cluster_file`."""
     config = Config.load(cluster_file)
     with Client(cluster_file) as client:
-        with RunMonitor(config) as monitor:
-            while not monitor.head and not monitor.is_overdue:
-                monitor.poll()
-            records = client.get_records()
-            check_initial_model(config, records[0])
-            check_output_files(cluster_file.parent, records)  # Now, so that a conflict is not reported hours later.
-            while not monitor.is_final and not monitor.is_overdue:
-                monitor.poll()
-            if not monitor.is_final and (launch_record := LaunchRecord.load(cluster_file.parent)):
-                launch_record.check_failure(client.get_head())
-            monitor.check_failure(client)
+        try:
+            _follow_run(config, client)
+        except RunFailedError:
+            client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
+            raise
+        client.get_revoked_workers()  # The summary lacks those that followed the last round.
         return write_run_outputs(client, cluster_file.parent, {})
+
+
+def _follow_run(config: Config, client: Client) -> None:
+    with RunMonitor(config) as monitor:
+        while not monitor.head and not monitor.is_overdue:
+            monitor.poll()
+        records = client.get_records()
+        check_initial_model(config, records[0])
+        check_output_files(config.path.parent, records)  # Now, so that a conflict is not reported hours later.
+        while not monitor.is_final and not monitor.is_overdue:
+            monitor.poll()
+        if not monitor.is_final and (launch_record := LaunchRecord.load(config.path.parent)):
+            launch_record.check_failure(client.get_head())
+        monitor.check_failure(client)
