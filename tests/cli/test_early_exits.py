@@ -57,7 +57,10 @@ def test_exit_counts_after_the_coordinators_have_lost_their_files(tmp_path):
             run_workers(config, "b", ["true"])
 
 
-def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "before_stop", ["pass", "import pullpush.config_error_file as file; file.record_final_round()"]
+)
+def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_path, monkeypatch, before_stop):
     """WRONG-200"""
     events = []
     monkeypatch.setattr(leader_probe, "log_event", lambda message, *_: events.append(message))
@@ -65,7 +68,7 @@ def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_pat
     with ThreadPoolExecutor() as executor, start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
         config = assign_hosts(cluster, "ab")
         result = executor.submit(
-            run_workers, config, "b", [sys.executable, "-c", SCRIPT, str(tmp_path), "pass", "pass"]
+            run_workers, config, "b", [sys.executable, "-c", SCRIPT, str(tmp_path), before_stop, "pass"]
         )
         try:
             wait_until((tmp_path / "started").exists)

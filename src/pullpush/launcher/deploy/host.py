@@ -111,7 +111,8 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     overdue_monitor = OverdueMonitor(config.path, indices)
 
     def has_finished() -> bool:
-        return link.is_run_finished or any(process.has_final_model() for process in processes.values())
+        has_final_model = any(process.has_final_model() for process in processes.values())
+        return link.is_run_finished or (has_final_model and not link.is_final_round_given_up)
 
     def should_restart(name: str) -> bool:
         try:
@@ -120,6 +121,7 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             log_event(f"{error}; it is not restarted", "error")
             config_errors.append(error)
             return False
+        link.check_failure()
         return not has_finished() and is_worker_needed(config.path, indices_by_name[name])
 
     def check_deadline() -> None:
@@ -127,7 +129,11 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
             for name, process in processes.items():
                 if process.get_exit_code() == 0:
                     link.report_exit(indices_by_name[name])
-            overdue_monitor.poll()
+            if link.failure and any(process.is_running and process.is_waiting() for process in processes.values()):
+                if overdue_monitor.is_leader_gone():
+                    link.check_failure()
+            else:
+                overdue_monitor.poll()
             return
         # A command may work on after its loop, while the servers are stopped, and may be unable to write its markers.
         unfinished = [process for process in processes.values() if process.may_need_servers()]
@@ -151,10 +157,15 @@ def run_workers(config: Config, host: str | None, command: Sequence[str]) -> Non
     ):
         for process in processes.values():
             process.collect_config_errors(state_directory)
-        _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
+        try:
+            _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
+        except OverdueError:
+            link.check_failure()
+            raise
         if config_errors:
             raise config_errors[0]
         if not has_finished():
+            link.check_failure()
             link.check_early_exit()
 
 

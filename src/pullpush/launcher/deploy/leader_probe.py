@@ -40,15 +40,17 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
 
 
 class CoordinatorLink:
-    """Waits for the final round and reports exits, on a background thread. `indices` are the host's workers.
+    """Waits for the run's end and reports exits, on a background thread. `indices` are the host's workers.
 
-    The operator may stop the servers right after the final round, before any script of this host has seen it.
+    The operator may stop the servers right after the final round or a failure, before any script here has seen it.
     """
 
     def __init__(self, config: Config, indices: Sequence[int]) -> None:
         self.is_run_finished = False
         self.is_final_round_given_up = False
         """Whether `pullpush resume` has given up a final round, which a script may have verified."""
+        self.failure: str | None = None
+        """The cause of the run's failure, until a leader announces the run without one."""
         self._final_generation = 0
         self._indices = indices
         self._reported_indices: set[int] = set()
@@ -68,6 +70,12 @@ class CoordinatorLink:
         if index not in self._reported_indices:
             self._reported_indices.add(index)
             self._thread.submit(self._send_leave(index))
+
+    def check_failure(self) -> None:
+        """Raises RunFailedError if the run has failed, and no leader says that it has resumed."""
+        with contextlib.suppress(_RevokedError):
+            if (failure := self.failure) and not _read_head_as_any_worker(self._transport.config.path, self._indices):
+                raise RunFailedError(f"the run failed: {failure}")
 
     def check_early_exit(self) -> None:
         """Raises CrashLoopError if the run is unfinished, and has no quorum now that this host's workers have left.
@@ -96,6 +104,7 @@ class CoordinatorLink:
     async def _connect(self, config: Config) -> None:
         self._transport = Transport(config, Identity("worker", str(self._indices[0])))
         start_task(self._transport.follow_config())
+        start_task(self._refresh_failure())
         start_task(maintain_tasks(self._list_coordinators, self._wait_for_final_round))
 
     def _list_coordinators(self) -> list[str]:
@@ -107,13 +116,30 @@ class CoordinatorLink:
                 await self._detect_resumption(name)
                 await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
                 continue
-            with contextlib.suppress(UnavailableError, RefusedError):
+            try:
                 idle_seconds = 2 * routes.FINISHED_TIMEOUT_SECONDS
                 if await self._transport.call(name, routes.FINISHED, None, idle_seconds=idle_seconds):
                     self.is_run_finished = True
+                    self.failure = None
                     log_event("the run has finished", "info")
-                continue
-            await asyncio.sleep(_RECONNECT_SECONDS)
+            except (UnavailableError, RefusedError) as error:
+                if isinstance(error, RefusedError) and error.reason == "failed":
+                    previous_failure, self.failure = self.failure, error.detail
+                    if not previous_failure:
+                        log_event("the run has failed", "info")
+                await asyncio.sleep(_RECONNECT_SECONDS)
+
+    async def _refresh_failure(self) -> None:
+        """Clears `failure` after a restart of all servers. While the run is failed, FINISHED sets it again."""
+        while True:
+            await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
+            try:
+                if self.failure:
+                    self.failure = (await call_leader(self._transport, routes.ANNOUNCEMENT, None)).failure
+            except RefusedError:
+                self.failure = None
+            except UnavailableError:
+                pass
 
     async def _detect_resumption(self, name: str) -> None:
         """Clears `is_run_finished` if coordinator `name` leads a later generation that is unfinished."""

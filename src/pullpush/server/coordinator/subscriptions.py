@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
 from pullpush.concurrency import Signal, race
+from pullpush.errors import RefusedError
 from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE
 from pullpush.server.coordinator.exited_workers import ExitedWorkers
@@ -42,10 +43,19 @@ class Subscriptions:
         self._announced.notify()
 
     async def wait_for_final_round(self, timeout_seconds: float) -> bool:
-        """Returns whether this coordinator announces the final round within `timeout_seconds`."""
-        return await self._announced.wait_until(
-            lambda: (leader := self._get_leader()) and leader.term.run.head.commit.is_final, timeout_seconds
-        )
+        """Returns whether this coordinator announces the final round within `timeout_seconds`.
+
+        Raises RefusedError once it announces the run's failure.
+        """
+
+        def is_final() -> bool:
+            if not (leader := self._get_leader()):
+                return False
+            if leader.collector.failure:
+                raise RefusedError("failed", leader.collector.failure)
+            return leader.term.run.head.commit.is_final
+
+        return await self._announced.wait_until(is_final, timeout_seconds)
 
     async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
         """Streams announcements and receives reports until the subscription ends."""
