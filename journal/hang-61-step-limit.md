@@ -18,6 +18,8 @@ A run of one step a round, or one with fewer steps than the calibration on tiny 
 `rounds * local_steps`, the worker cannot tell a loop that will stop there from one that follows `iterate`. The first needs rounds without any training.
 Those would silently discard up to all of the second one's training, which is worse than an export that is missing.
 
+An attempt to undo nothing in such runs, and to judge the layers as if they were [unfrozen later](wrong-114-unfrozen-backbone.md), failed: with skewed batches of two samples, an MLP ended at 77.7% instead of 84.4%.
+
 ## Test
 
 `test_warm_start_takes_no_more_steps_than_the_run_has` in tests/pytorch/test_batch_norm_properties.py.
