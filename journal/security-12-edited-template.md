@@ -20,8 +20,9 @@ and `archive` copies them. Host names in the records were not taken: they would 
 An archive that an earlier release wrote holds nothing to compare with. If it has revocations and its cluster file is newer than its timings, it is refused until the
 operator confirms the indices. A copy that loses modification times can cause that refusal. `archive` of a modified archive hid the edit, and now keeps the time of the timings.
 Revision 0028d99 wrote the cluster file last, so its archives get 2 s of tolerance; the retester of the operator's tools found them refused.
+Such an archive is also refused if an index has another site or shard size than in its last record, which needs no modification times.
 
-**Open.** Two executions leave the same files. In one, a run of release 0.2.0 has the hosts a and b, revokes worker 1 and is archived; the operator swaps the two entries in the
+**Open.** Two executions leave the same files. In one, a run of release 0.2.0 has the hosts a and b in one site, revokes worker 1 and is archived; the operator swaps the two entries in the
 archive, and copies it with a tool that resets modification times. In the other, the run has the hosts b and a from the start, and nothing is edited. Worker 1 is b in the
 first and a in the second, and no record names a host. Refusing both would refuse every such archive with a revocation, which the manual names as the template to use.
 

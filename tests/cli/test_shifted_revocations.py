@@ -300,6 +300,19 @@ def test_copy_of_an_edited_archive_is_no_template(tmp_path, unversioned_archive)
         create_next_run(tmp_path, tmp_path / "copy" / "cluster.toml")
 
 
+def test_archive_whose_sites_differ_from_its_records_is_no_template(tmp_path, unversioned_archive):
+    path = unversioned_archive / "cluster.toml"
+    document = Config.load(path).document
+    workers = replace(document.workers[0], count=3), WorkerGroup(host="new", site="b")
+    replace(document, workers=workers).save(path)
+    for archived_path in unversioned_archive.iterdir():
+        os.utime(archived_path, (0, 0))
+    with pytest.raises(ConfigError, match="undo the edit"):
+        create_next_run(tmp_path, path)
+    shutil.copy(path, path.with_name("cluster-file-version-0.toml"))
+    create_next_run(tmp_path, path)
+
+
 @pytest.mark.xfail(strict=True, reason="SECURITY-12: only modification times show an edit of an old release's archive")
 def test_edited_archive_without_modification_times_is_no_template(tmp_path, unversioned_archive):
     set_worker_hosts(unversioned_archive / "cluster.toml", HOSTS)

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import operator
 import os
 import sys
 from collections import defaultdict
@@ -236,9 +237,21 @@ def _list_workers(version: Config) -> list[tuple[str, int]]:
     return [(group.host, next(ranks[group.host])) for group in version.document.workers for _ in range(group.count)]
 
 
+def _has_other_workers_than_archive(config: Config) -> bool:
+    """Returns whether an index has another site or shard size in the last record of the archive beside `config`."""
+    store = Store(config.path.parent)
+    head = store.find_record(store.find_last_round()) if store.rounds_directory.is_dir() else None
+    if not (head and head.membership):
+        return False
+    sites = [site for site, count in head.membership.site_runs for _ in range(count)]
+    pairs = (sites, config.worker_sites), (head.membership.shard_sizes, config.shard_sizes)
+    return any(any(map(operator.ne, recorded, current)) for recorded, current in pairs)
+
+
 def _check_unversioned_archive(config: Config, revoked: Collection[int]) -> None:
     """Raises ConfigError if an earlier release's archive, which kept no versions, has a modified cluster file."""
-    if has_modified_cluster_file(config.path) and not load_cluster_file_versions(config):
+    is_modified = has_modified_cluster_file(config.path) or _has_other_workers_than_archive(config)
+    if is_modified and not load_cluster_file_versions(config):
         raise ConfigError(
             f"{config.path} was modified after its archive was written, so the revoked indices {list(revoked)} may "
             "name other machines now; if you changed [[workers]], undo the edit. Then copy the file to "
