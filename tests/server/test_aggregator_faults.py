@@ -17,9 +17,10 @@ from harness.clusters import start_array_cluster
 from harness.floods import AGGREGATOR, CONNECTION_ERRORS, format_request, open_connection, read_response
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import RunSettings
-from pullpush.errors import RefusedError
-from pullpush.protocol.messages import AggregatorReport, Refusal
+from pullpush.errors import RefusedError, RunFailedError
+from pullpush.protocol.messages import AggregatorReport, Refusal, WorkerReport
 from pullpush.server.coordinator.collector import Collector
+from pullpush.server.coordinator.fleet import MAX_DIVERGENCE_COUNT, Fleet
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.worker.uploader import Uploader
@@ -146,6 +147,33 @@ def test_duplicate_refusal_does_not_discard_a_slice_of_the_same_report():
     Collector._add_report(collector, AGGREGATOR, report)
     assert collector.state.has_receipts
     collector.links.discard_slice.assert_not_called()
+
+
+def test_workers_that_recovered_from_nan_do_not_count_as_diverged_after_an_aggregator_restarts():
+    """WRONG-202"""
+    config = create_config(4, 1, quorum=3)
+    state = open_round(config)
+    collector = mock.Mock(state=state, fleet=Fleet(set(range(4)), lambda: 4))
+    collector._term.config = config
+    collector._term.run.revoked = frozenset()
+    collector._term.run.head.commit.model_hash = create_header().parent_hash
+
+    def report_divergence(worker):
+        for _ in range(MAX_DIVERGENCE_COUNT):
+            Collector.add_worker_report(collector, worker, WorkerReport("diverged", state.number))
+
+    for worker in (0, 1):
+        report_divergence(worker)
+        for index in SLICING.indices:
+            report = AggregatorReport("first", [create_receipt(SLICING, worker, index, create_header())])
+            Collector._add_report(collector, state.placement.get_upload_target(config.worker_sites[0], index), report)
+    assert state.contributions.keys() == {0, 1}
+    state.set_placement(replace(state.placement, incarnations={}), 0)
+    Collector._check_divergence(collector)
+    for worker in (0, 1):
+        report_divergence(worker)
+    with pytest.raises(RunFailedError, match="2 of 4 workers"):
+        Collector._check_divergence(collector)
 
 
 def test_worker_resends_a_slice_that_its_predecessors_late_upload_displaced(tmp_path, monkeypatch):

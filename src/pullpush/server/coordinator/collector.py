@@ -187,6 +187,8 @@ class Collector:
             # After `pullpush resume`, an aggregator can hold slices of this round number from another history.
             if receipt.worker not in run.revoked and receipt.header.parent_hash == run.head.commit.model_hash:
                 self.state.add_receipt(aggregator, receipt, now)
+                if receipt.worker in self.state.contributions:
+                    self.fleet.clear_divergence(receipt.worker)
         if report.receipts:
             self.changed.notify()
 

@@ -57,6 +57,10 @@ class Fleet:
         """Returns the workers whose training diverged repeatedly in the open round."""
         return {worker for worker, count in self._divergence_counts.items() if count >= MAX_DIVERGENCE_COUNT}
 
+    def clear_divergence(self, worker: int) -> None:
+        """Forgets the divergences of a worker that has since delivered, even if its slices are lost later."""
+        self._divergence_counts.pop(worker, None)
+
     def close_round(
         self, round_number: int, sealed: Set[int], round_seconds: float, sealed_at: float = math.inf
     ) -> None:
