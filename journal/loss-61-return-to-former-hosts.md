@@ -5,7 +5,7 @@ With no fault, the replicas became ready at the round before the move.
 
 **Cause.** Any directory with a head counted as a copy from the hosts that the run had just left.
 
-**Fix.** `init` writes `former-revisions.json`: each revision that has a current replica host, and after which a version shared no replica host with it or with the current file.
+**Fix.** `init` writes `former-revisions.json`: each revision with a replica host that the run left, together with a majority of its replicas, and now uses again.
 A head that was committed under such a revision counts as no copy, unless it is final. The run then waits as in [LOSS-33](loss-33-moved-replicas.md), for the copies or for `resume`.
 
 **Cost.** One more file in the servers' bundles. `init` cannot tell whether the other hosts ever started, so undoing a move that never committed needs `resume` too, unless the servers ran on and committed after the edit was undone.

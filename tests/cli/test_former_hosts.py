@@ -156,3 +156,27 @@ def test_resume_of_round_0_before_a_move_does_not_start_the_run_again(tmp_path):
                 )
             )
             check_waiting(client, "may have rounds on")
+
+
+@pytest.mark.parametrize("remedy", ["copy", "resume"])
+def test_edit_that_moves_two_of_three_replicas_waits_beside_the_third(tmp_path, remedy):
+    """LOSS-63: the third host keeps running, and nothing tells the new replicas whether it has missed rounds."""
+    with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path, start_hosts(path, 4):
+        with start_hosts(path, 2, 3) as client:
+            head = commit_on_every_replica(path, client)
+        edit_servers(path, lambda spec: spec if spec.host == "127.0.0.4" else replace(spec, host=f"{spec.host}0"))
+        with start_hosts(path, 20, 30) as client:
+
+            def read_decided_status(name):
+                status = client.get_replica_statuses()[name]
+                return status and (status.head or "may have rounds on" in (status.problem or "")) and status
+
+            assert wait_until(lambda: read_decided_status("replica-0")).head is None
+            assert wait_until(lambda: read_decided_status("replica-1")).head is None
+            if remedy == "resume":
+                client.resume(1)
+                assert client.get_head() == head
+                return
+        copy_replica_directories(path, 2, 20)
+        with start_hosts(path, 20, 30) as client:
+            assert client.get_head() == head

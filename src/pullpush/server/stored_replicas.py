@@ -22,8 +22,28 @@ from pullpush.transport.service import Call, Service
 FORMER_HOSTS_FILE_NAME = "former-hosts.json"
 """In the credentials: the replica hosts of each earlier cluster file that shares none with the current one."""
 FORMER_REVISIONS_FILE_NAME = "former-revisions.json"
-"""In the credentials: the revisions after which the run left hosts that it now uses again."""
+"""In the credentials: a `FormerRevisions`."""
 FORMER_HOSTS_PROBLEM = "the run may have rounds on"
+
+
+class FormerRevisions(msgspec.Struct, frozen=True):
+    """The earlier revisions of the cluster file whose last rounds may be on hosts that the current one lacks."""
+
+    last_left: int = -1
+    """The newest one that could commit a round on such hosts alone."""
+    returned: tuple[int, ...] = ()
+    """Those with a host that the run left, with a majority of its replicas, and now uses again."""
+
+
+def _read_former_revisions(config: Config) -> FormerRevisions:
+    try:
+        content = (config.credentials_directory / FORMER_REVISIONS_FILE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=FormerRevisions)
+    except FileNotFoundError:
+        return FormerRevisions()
+    except (OSError, ValueError):
+        revision = config.run.revision or 0
+        return FormerRevisions(revision - 1, tuple(range(revision)))
 
 
 def read_former_hosts(config: Config) -> list[tuple[str, ...]]:
@@ -56,33 +76,24 @@ def _is_resumed_here(view: ReplicaView) -> bool:
     return any(status.is_resumed for status in view.statuses.values())
 
 
-def _may_predate_move(config: Config, head: Record) -> bool:
-    """Returns whether `head` may have stayed on its host while the run committed later rounds on others."""
-    if head.commit.is_final:
-        return False
-    try:
-        content = (config.credentials_directory / FORMER_REVISIONS_FILE_NAME).read_bytes()
-        return _get_revision(head) in msgspec.json.decode(content, type=list[int])
-    except FileNotFoundError:
-        return False
-    except (OSError, ValueError):
-        return True
-
-
 def check_copied_directories(config: Config, view: ReplicaView) -> None:
     """Raises UnavailableError if the run has left its hosts since its head, and most replicas have no copy from there.
 
     Call it before copying any round, after which an empty directory would look like one from a former host.
     """
     head = view.newest_head
-    if head is None or view.ready or _get_revision(head) >= (config.run.revision or 0):
+    if head is None or _get_revision(head) >= (config.run.revision or 0):
         return
     heads = {name: status.head for name, status in view.statuses.items() if status.head}
-    holders = {name for name in heads if not _may_predate_move(config, heads[name])}
+    former = _read_former_revisions(config)
+    # Any other head may have stayed on its host while the run committed later rounds on others.
+    holders = {name for name, own in heads.items() if own.commit.is_final or _get_revision(own) not in former.returned}
+    holders |= view.ready.keys()
     uncopied_names = sorted(name for name, status in view.statuses.items() if status.is_loaded and name not in holders)
     if not uncopied_names or view.replica_sets.intersects_every_majority(holders):
         return
-    if not _is_resumed_here(view) and (holders != heads.keys() or read_former_hosts(config)):
+    has_left = not head.commit.is_final and _get_revision(head) <= former.last_left
+    if not _is_resumed_here(view) and (has_left or heads.keys() - holders or read_former_hosts(config)):
         raise UnavailableError(
             f"{FORMER_HOSTS_PROBLEM} its former hosts after round {head.round}; stop the servers and copy the "
             f"directories of {', '.join(uncopied_names)} from there too, or, {view.describe_remedy()}"

@@ -18,7 +18,12 @@ from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.launcher.local.ports import LOOPBACK
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
-from pullpush.server.stored_replicas import FORMER_HOSTS_FILE_NAME, FORMER_REVISIONS_FILE_NAME, read_former_hosts
+from pullpush.server.stored_replicas import (
+    FORMER_HOSTS_FILE_NAME,
+    FORMER_REVISIONS_FILE_NAME,
+    FormerRevisions,
+    read_former_hosts,
+)
 from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
@@ -185,20 +190,28 @@ def _write_former_hosts(config: Config) -> None:
         files.write_durably(path, [msgspec.json.encode(sorted(entries))], 0o600)
 
 
+def _has_left_majority(earlier: Config, later: Config) -> bool:
+    """Returns whether `earlier` can commit a round on hosts that have no replica in `later`."""
+    hosts = [replica.host for replica in earlier.get_servers("replica")]
+    left_hosts = [host for host in hosts if host not in _list_replica_hosts(later)]
+    return 2 * len(left_hosts) > len(hosts) and len(set(left_hosts)) >= min(len(set(hosts)), 2)
+
+
 def _write_former_revisions(config: Config) -> None:
-    """Records the revisions whose directories a current host may have kept while the run went on elsewhere."""
-    versions = [
-        (version.run.revision or 0, set(_list_replica_hosts(version))) for version in load_cluster_file_versions(config)
-    ]
+    """Records under which revisions a head may be older than the rounds on hosts that the run has left."""
+    versions = load_cluster_file_versions(config)
     current_hosts = set(_list_replica_hosts(config))
-    revisions = {
-        revision
-        for (revision, hosts), (_, later_hosts) in itertools.combinations(versions, 2)
-        if hosts & current_hosts and (later_hosts.isdisjoint(hosts) or later_hosts.isdisjoint(current_hosts))
+    left = [version.run.revision or 0 for version in versions if _has_left_majority(version, config)]
+    returned = {
+        earlier.run.revision or 0
+        for earlier, later in itertools.combinations(versions, 2)
+        if current_hosts.intersection(_list_replica_hosts(earlier)).difference(_list_replica_hosts(later))
+        and (_has_left_majority(earlier, later) or _has_left_majority(later, config))
     }
+    former = FormerRevisions(max(left, default=-1), tuple(sorted(returned)))
     path = config.credentials_directory / FORMER_REVISIONS_FILE_NAME
-    if revisions or path.exists():
-        files.write_durably(path, [msgspec.json.encode(sorted(revisions))], 0o600)
+    if former != FormerRevisions() or path.exists():
+        files.write_durably(path, [msgspec.json.encode(former)], 0o600)
 
 
 def load_cluster_file_versions(config: Config) -> list[Config]:

@@ -212,7 +212,8 @@ class Follower:
             await self._drop_overtaken_resumption(view)  # `logged` is obsolete once every replica has done this.
         view.check_history(logged)
         await self._check_standing(view, logged_revoked)
-        check_copied_directories(self._service.config, view)
+        if not self.is_ready:
+            check_copied_directories(self._service.config, view)
         await self._reach_record(view.newest_head, view)
         if view.is_obsolete(logged):
             logged = None

@@ -1,0 +1,16 @@
+# LOSS-63: one edit moved two of three replicas beside a lagging third
+
+**Found by** the tester of the core, on release 0.2.2. Host c missed eight rounds. One edit moved the replicas of a and b to empty hosts, and the run went on from c, with other hashes.
+
+**Cause.** `init` recorded a move only if no replica host remained. The fixer of recovery had read this case, and first dismissed it as the loss of every copy, although both old disks were intact.
+
+**Fix.** `former-revisions.json` has the newest revision that could commit a round on hosts that have all left. While the newest head is unfinished and from no later revision, the replicas wait as in [LOSS-33](loss-33-moved-replicas.md).
+One ready replica no longer ends that wait, since it may have been cut off.
+
+**Rejected.** Adding these hosts to `former-hosts.json` would also stall a new run in which two hosts were edited before the start.
+
+**Cost.** Replacing two lost hosts of three under new names needs `resume`.
+
+**Limit.** These still give up every copy of a round, which the threat model excludes: replacing the second host while the first replacement is not ready, and moving two hosts while the third is empty.
+
+**Test.** `test_edit_that_moves_two_of_three_replicas_*` in `tests/cli/test_former_hosts.py`.
