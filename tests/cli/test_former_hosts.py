@@ -175,7 +175,7 @@ def test_edit_that_moves_two_of_three_replicas_waits_beside_the_third(tmp_path, 
             assert wait_until(lambda: read_decided_status("replica-1")).head is None
             if remedy == "resume":
                 client.resume(1)
-                assert client.get_head() == head
+                assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash
                 return
         copy_replica_directories(path, 2, 20)
         with start_hosts(path, 20, 30) as client:

@@ -8,6 +8,7 @@ import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from tests.cli.commands import wait_until
+from tests.cli.test_stale_servers import read_status
 
 SLICE_COUNT = 64
 
@@ -24,8 +25,8 @@ def test_many_slices_share_few_connections(tmp_path, monkeypatch, role):
     run = RunSettings(rounds=1, local_steps=1, quorum=1)
     site_count = 2 if role == "aggregator" else 1
     with start_array_cluster(tmp_path / "run", tensors, run, worker_count=site_count, site_count=site_count) as cluster:
-        with pullpush.Client(cluster.config.path) as client:  # An aggregator that starts late would get no slice.
-            wait_until(lambda: (status := client.get_status()).head and not status.unreachable_servers)
+        # An aggregator that starts late would get no slice.
+        wait_until(lambda: (status := read_status(cluster)) and status.head and not status.unreachable_servers)
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round():
                 worker.finish_round(1, 1.0)
