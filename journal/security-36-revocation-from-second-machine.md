@@ -2,7 +2,7 @@
 
 **Found by** the tester of the operator's tools. The run had failed, or the revocation followed its last round. The first machine archived the run, stopped the servers and ran `init --template`.
 
-**Cause.** With the servers stopped, only `summary.json` told that machine of the revocation. A failed run has none, and it lacks a revocation after the last round.
+**Cause.** With the servers stopped, only `summary.json` told that machine of the revocation. A failed run has none, and it lacked a revocation after the last round.
 
 **Fix.** `Client.get_revoked_workers` records the replicas' revocations with the credentials, as `revoke` does. `archive` and `check` already called it, and `wait` now does, also for a failed run.
 

@@ -108,6 +108,16 @@ def test_revocation_from_another_machine_outlasts_the_servers(tmp_path, command)
     assert Config.load(tmp_path / "next" / "cluster.toml").revoked_workers == {1}
 
 
+def test_summary_lists_a_revocation_after_the_last_round(tmp_path):
+    """WRONG-225"""
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=3, quorum=1), worker_count=2) as cluster,
+        pullpush.Client(cluster.config.path, timeout_seconds=180) as client,
+    ):
+        client.revoke(1)
+        assert write_run_outputs(client, tmp_path, {})["revoked"] == [1]
+
+
 def test_template_without_bundles_is_compared_with_its_summary(tmp_path, template):
     template.with_name("summary.json").write_text(json.dumps({"workers": 4, "revoked": [1]}))
     shutil.rmtree(template.with_name("bundles"))

@@ -1,5 +1,6 @@
 """Readers of a run's own directories: backups, and runs that stopped at an inconvenient moment."""
 
+import json
 import shutil
 import signal
 import threading
@@ -18,6 +19,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.storage.model_state import ModelState
 from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.store import Store
 from tests.cli.commands import run_pullpush, wait_until
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.histories import truncate_history
@@ -219,3 +221,14 @@ def test_thread_of_an_interrupted_get_model_does_not_change_a_later_model(archiv
             np.testing.assert_equal(client.get_model(3), expected)
     finally:
         signal.signal(signal.SIGUSR2, previous_handler)
+
+
+def test_pending_snapshot_is_no_defect_in_a_replica_that_was_restored_from_an_archive(archive, tmp_path):
+    """WRONG-224"""
+    directory = create_stopped_run(tmp_path / "run", archive, [4] * 3)
+    for path in directory.glob("data/*/rounds/00000004.*.snapshot*"):
+        path.unlink()
+    truncate_history(archive, 2)
+    index = {"round": 2, "model_hash": Store(archive).read_record(2).commit.model_hash}
+    (directory / "data" / "replica-0" / "archive.json").write_text(json.dumps(index))
+    assert read_json("verify", directory)["round"] == 4

@@ -141,7 +141,8 @@ class Client:
             records = select_stored_records(stores, records)
             if self.config and self.config.is_single_host:
                 records = records[: find_last_majority_round(stores) + 1]
-        yield from verify_rounds(self._reader.run_read, self._models.get_state().slicing, records, stores)
+        slicing = self._models.get_state().slicing
+        yield from verify_rounds(self._reader.run_read, slicing, records, stores, is_archive=not self.config)
         if not self.config:
             check_unindexed_archive(self._reader.stores[0], records[-1])
 

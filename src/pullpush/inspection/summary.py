@@ -124,6 +124,7 @@ def write_run_outputs(client: Client, output_directory: Path, extra_fields: Mapp
     head = client.export(output_directory / MODEL_FILE_NAME, statistics.records[-1].round)
     write_rounds_file(output_directory, statistics.rounds)
     summary = summarize_statistics(statistics)
+    summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))  # Some may follow the last round.
     for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
     summary |= extra_fields

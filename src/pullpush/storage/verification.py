@@ -18,13 +18,15 @@ from pullpush.storage.store import Store
 
 
 def verify_rounds(
-    run_read: ReadRunner, slicing: Slicing, records: Sequence[Record], stores: Sequence[Store]
+    run_read: ReadRunner, slicing: Slicing, records: Sequence[Record], stores: Sequence[Store], *, is_archive: bool
 ) -> Iterator[Record]:
     """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked.
 
     Reads only `stores`, or the source of `run_read` if there are none.
     """
     local_source = DirectorySource(stores) if stores else None
+    # A replica's directory has an index too if it was restored from an archive.
+    is_complete = is_archive and (stores[0].directory / INDEX_FILE_NAME).exists()
     state = ModelState(slicing)
     commits = [record.commit for record in records]
     read_ahead: AsyncIterator[list[Bytes]] | None = None
@@ -36,7 +38,7 @@ def verify_rounds(
         indices = [
             index
             for index in slicing.list_stored_parts(commit.round)
-            if not _is_snapshot_part_pending(stores, commit, index, commits[-1].round)
+            if is_complete or not _is_snapshot_part_pending(stores, commit, index, commits[-1].round)
         ]
         parts = await gather_all(source.read_snapshot_part(commit, index) for index in indices)
         aggregates = read_ahead or source.iterate_aggregates(slicing, commits[commit.round :])
@@ -62,6 +64,6 @@ def verify_rounds(
 
 def _is_snapshot_part_pending(stores: Sequence[Store], commit: Commit, index: int, last_round: int) -> bool:
     """Returns whether replicas have yet to write a part. They do so in the background, during the next round."""
-    if not stores or commit.round < max(last_round - 1, 1) or (stores[0].directory / INDEX_FILE_NAME).exists():
+    if not stores or commit.round < max(last_round - 1, 1):
         return False
     return not any(store.get_path(commit.round, f"{commit.attempt}.snapshot{index}").exists() for store in stores)

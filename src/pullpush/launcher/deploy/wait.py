@@ -21,7 +21,6 @@ def wait_for_run(cluster_file: Path) -> dict[str, Any]:
         except RunFailedError:
             client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
             raise
-        client.get_revoked_workers()  # The summary lacks those that followed the last round.
         return write_run_outputs(client, cluster_file.parent, {})
 
 
