@@ -6,6 +6,7 @@
 
 **Fix.** `server` and `workers` also hold the reference open as an anonymous file. `stop` finds it among the descriptors of its own user's processes, and checks it like the file.
 Other users' processes are left out, since they could make `stop` signal any process.
+The first version matched only the path. The retester showed that `stop` then ended a run whose bundle had been renamed, so the directory's inode must match too.
 
 **Cost.** One descriptor for each command, and one scan of `/proc` in `stop`.
 

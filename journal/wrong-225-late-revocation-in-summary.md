@@ -6,6 +6,9 @@
 
 **Fix.** It also has the revocations that the replicas and this machine hold when the summary is written.
 
+**Failed attempt.** The first version ended a finished run with exit code 1 if a replica's directory on this machine was unreadable, as the retester showed.
+Such a directory is now skipped if a majority of the replicas was read, which also lets `archive` succeed.
+
 **Cost.** One status request to each replica.
 
 **Test.** `test_summary_lists_a_revocation_after_the_last_round`.

@@ -5,6 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from pullpush.config import RunSettings
+from pullpush.launcher.deploy.lock_references import list_lock_references, publish_lock_reference
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.locks import hold_lock
 from tests.cli.commands import SCRIPT, find_child, reserve_port_range, run_pullpush, start_pullpush, wait_until
 from tests.inspection.commands import read_json
 
@@ -56,3 +60,14 @@ def test_stop_finds_the_server_after_an_edit_without_its_reference_file(tmp_path
     assert read_json("stop", copy) == {"stopped": []}
     assert read_json("stop", host.path) == {"stopped": ["server"]}
     host.launcher.wait(30)
+
+
+def test_reference_of_a_renamed_bundle_does_not_count_for_the_next_at_its_path(tmp_path):
+    """HANG-220"""
+    with LocalCluster.create(tmp_path / "night", RunSettings(rounds=1), worker_count=1) as cluster:
+        lock_path = tmp_path / f"server-{HOST}.lock"
+        with hold_lock(lock_path, "a server"), publish_lock_reference(cluster.config, lock_path):
+            assert list_lock_references(cluster.config)
+            renamed = (tmp_path / "night").rename(tmp_path / "renamed")
+            shutil.copytree(renamed, tmp_path / "night", ignore=shutil.ignore_patterns("*.reference"))
+            assert not list_lock_references(cluster.config)

@@ -118,6 +118,25 @@ def test_summary_lists_a_revocation_after_the_last_round(tmp_path):
         assert write_run_outputs(client, tmp_path, {})["revoked"] == [1]
 
 
+def test_unreadable_replica_directory_is_skipped_while_a_majority_has_the_revocations(tmp_path):
+    """WRONG-225"""
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=3, quorum=1), worker_count=2) as cluster,
+        pullpush.Client(cluster.config.path, timeout_seconds=180) as client,
+    ):
+        client.revoke(1)
+        paths = [cluster.config.get_data_directory(f"replica-{index}") / "archive.json" for index in range(2)]
+        for path in paths:
+            path.mkdir()  # Reading it fails for root too.
+        assert write_run_outputs(client, tmp_path, {})["revoked"] == [1]
+        client.archive(tmp_path / "archive")
+        cluster.stop()
+        with pytest.raises((OSError, pullpush.IntegrityError)):
+            client.get_revoked_workers()
+        paths[0].rmdir()
+        assert client.get_revoked_workers() == {1}
+
+
 def test_template_without_bundles_is_compared_with_its_summary(tmp_path, template):
     template.with_name("summary.json").write_text(json.dumps({"workers": 4, "revoked": [1]}))
     shutil.rmtree(template.with_name("bundles"))

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from pullpush.client import Client
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import write_durably
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
@@ -124,7 +124,8 @@ def write_run_outputs(client: Client, output_directory: Path, extra_fields: Mapp
     head = client.export(output_directory / MODEL_FILE_NAME, statistics.records[-1].round)
     write_rounds_file(output_directory, statistics.rounds)
     summary = summarize_statistics(statistics)
-    summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))  # Some may follow the last round.
+    with contextlib.suppress(OSError, IntegrityError):  # Some revocations may follow the last round.
+        summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))
     for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
     summary |= extra_fields

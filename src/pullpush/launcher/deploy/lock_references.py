@@ -11,7 +11,6 @@ from pullpush.config import Config
 from pullpush.files import check_pinned_paths, write_atomically
 
 _SUFFIX = ".reference"
-_MEMORY_FILE_NAME = "pullpush-lock-reference"
 
 
 class LockReference(NamedTuple):
@@ -31,7 +30,7 @@ def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
         write_atomically(path, [_encode_reference(config, lock_path.resolve())])
     with contextlib.suppress(OSError):  # This copy needs no directory, and an update of the bundle cannot delete it.
         if hasattr(os, "memfd_create"):
-            descriptor = os.memfd_create(_MEMORY_FILE_NAME)
+            descriptor = os.memfd_create(_get_memory_file_name(config))
             os.write(descriptor, _encode_reference(config, lock_path.resolve()))
     try:
         yield
@@ -46,7 +45,7 @@ def publish_lock_reference(config: Config, lock_path: Path) -> Iterator[None]:
 def list_lock_references(config: Config) -> list[LockReference]:
     """Leaves out a reference from another directory or machine, and one whose lock has had another holder since."""
     references = []
-    for path in (*config.path.parent.glob(f"*.lock{_SUFFIX}"), *_list_memory_files()):
+    for path in (*config.path.parent.glob(f"*.lock{_SUFFIX}"), *_list_memory_files(config)):
         with contextlib.suppress(OSError):
             content = path.read_bytes()
             lock_path = Path(os.fsdecode(content.partition(b"\0")[0]))
@@ -58,14 +57,20 @@ def list_lock_references(config: Config) -> list[LockReference]:
     return references
 
 
-def _list_memory_files() -> list[Path]:
+def _get_memory_file_name(config: Config) -> str:
+    """The name has the directory's inode, since another run's bundle can take its path after a rename."""
+    return f"pullpush-lock-reference-{config.path.parent.stat().st_ino}"
+
+
+def _list_memory_files(config: Config) -> list[Path]:
     """Returns the references that this user's processes hold open, on Linux."""
+    prefix = f"/memfd:{_get_memory_file_name(config)} "
     paths = []
     for directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             for path in (directory / "fd").iterdir() if directory.stat().st_uid == os.geteuid() else ():
                 with contextlib.suppress(OSError):
-                    if os.readlink(path).startswith(f"/memfd:{_MEMORY_FILE_NAME} "):
+                    if os.readlink(path).startswith(prefix):
                         paths.append(path)
     return paths
 

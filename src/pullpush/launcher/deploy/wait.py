@@ -1,11 +1,12 @@
 """`pullpush wait`: follows a deployed run to its end."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 
 from pullpush.client import Client
 from pullpush.config import Config
-from pullpush.errors import RunFailedError
+from pullpush.errors import IntegrityError, RunFailedError
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import check_output_files, write_run_outputs
 from pullpush.launcher.initial_model import check_initial_model
@@ -19,7 +20,8 @@ def wait_for_run(cluster_file: Path) -> dict[str, Any]:
         try:
             _follow_run(config, client)
         except RunFailedError:
-            client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
+            with contextlib.suppress(OSError, IntegrityError):
+                client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
             raise
         return write_run_outputs(client, cluster_file.parent, {})
 
