@@ -11,7 +11,7 @@ measurements. Training and evaluation use the same ones, and each warm start kee
 | 17-layer ResNet at a rate of 0.1, nights 10 to 14, simulated | 0.7 to 1.8 | 85.3 | 86.3 |
 | 9-layer ResNet at 0.1 on two real IID workers, nights 8 to 12 | 0.85 to 1.08 | 86.4 | 86.9 |
 
-A warm start refits a layer beyond 0.5 or 6.7, and some earlier ([WRONG-120](wrong-120-reinitialized-layers.md)). Fine-tuning such an export with plain BatchNorm changes its function at first.
+A warm start refits a layer beyond 0.5 or 6.7, which one skewed night can reach ([WRONG-246](wrong-246-drifted-export.md)), and some earlier ([WRONG-120](wrong-120-reinitialized-layers.md)). Fine-tuning such an export with plain BatchNorm changes its function at first.
 
 **Failed attempts.** Measuring the buffers anew on pooled data lowered those five real exports from 86.4 to 85.8%. Buffers that follow the whole change, and a warm start from the median of
 the workers' own statistics, [ruined a deep network](fleet-batch-norm.md).

@@ -15,7 +15,7 @@ restart if the dataset has `set_epoch`.
 Random augmentation made such a stream look shuffled. It now also skips if both first batches share an array that varies over the
 samples, as labels do.
 
-Without labels it was still replayed. Both epochs now start from the same state of torch's, Python's and NumPy's generators, including those that are attributes of the dataset. A stream that then
+Without labels it was still replayed. Both epochs now start from the same state of torch's, Python's and NumPy's generators. A stream that then
 repeats itself consumes nothing, so skipping is safe, whether its random numbers augment it or shuffle it. That also covers a shuffle buffer over a fixed order.
 Only a worker's first `iterate` does this, so that a script that calls it per epoch does not wait each time.
 
@@ -23,10 +23,12 @@ Only a worker's first `iterate` does this, so that a script that calls it per ep
 
 Two streams give the worker the same observations, batches that never repeat and labels that are absent or always equal:
 
-1. a fixed order, augmented by a generator that the worker cannot reach, such as one inside a transform, or a new `np.random.default_rng()`;
+1. a fixed order, augmented by a generator that the worker cannot reach, such as `np.random.default_rng()`;
 2. a consumer of a queue.
 
 Skipping is right for the first and destroys the data of the second ([WRONG-91](wrong-91-skipped-queue.md)), so the worker does not skip.
+
+Also restoring the generators among the dataset's attributes was undone: an endless stream that samples from an unseeded one then delayed every restart by 30 s.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 **Cause.** Most schedulers derive a rate from the last, so the group decayed only from where this process added it. The function's `LambdaLR` was sized once.
 
 **Fix.** The function's factor applies to every group, and an added group's `lr` is its initial rate. The worker stores all rates in `corrections/`, and gives a group that it adds again
-its stored ratio to the others. It does not if the script's rate has changed, both absolutely and relative to the current rates, since that is an edit. A repeated round also rewinds a group that it added.
+its stored ratio to the others. It does not if the script's rate has changed, both absolutely and relative to the current rates, since that is an edit. Nor does it for a group that precedes `iterate`, which the scheduler replays exactly. A repeated round also rewinds a group that it added.
 
 **Rejected, on paper.** Replaying a torch scheduler for the group would change runs without faults, and decay a rate twice that the script derives from the current one. Refusing the group would stop scripts that work.
 

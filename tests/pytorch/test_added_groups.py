@@ -75,3 +75,19 @@ def test_edited_rate_of_an_added_group_replaces_the_stored_one(cluster):
     train_until(cluster, rates, rate=0.5, stop_step=FIRST_STEP + 1)
     train_until(cluster, rates)
     assert_rates(rates, FIRST_STEP)
+
+
+def test_group_that_is_added_before_the_loop_follows_a_cosine_with_a_floor_after_a_restart(cluster):
+    rates = []
+    for _ in range(2):
+        model = nn.Linear(1, 1)
+        optimizer = torch.optim.SGD([model.weight], 0.1)
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(optimizer, 5, eta_min=0.001)
+        with Worker(model, optimizer, cluster.config.path, scheduler=scheduler, index=0) as worker:
+            optimizer.add_param_group({"params": [model.bias], "lr": 0.01})
+            for _ in worker.iterate([None]):
+                if worker.round.number == 4:
+                    break
+                optimizer.step()
+        rates.append(optimizer.param_groups[1]["lr"])
+    assert rates[1] == pytest.approx(rates[0])

@@ -123,3 +123,14 @@ def test_warm_start_removes_the_drift_of_the_buffers():
     backbone[2][1].running_var *= 0.7**2
     run_forward_passes(backbone, lambda _: backbone(IMAGES))
     assert_buffers_fit(backbone, IMAGES)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-246: such buffers are unstable at a high rate")
+def test_export_whose_buffers_have_drifted_keeps_its_function():
+    backbone = create_backbone()
+    for (_, layer, _), output_size in zip(backbone, (1, 1.2, 1.5, 3.2), strict=True):
+        layer.running_var /= output_size**2
+        layer.weight.data /= output_size
+    expected = copy.deepcopy(backbone).eval()(IMAGES)
+    run_forward_passes(backbone, lambda _: backbone(IMAGES))
+    torch.testing.assert_close(backbone.eval()(IMAGES), expected, rtol=0.01, atol=0.01)

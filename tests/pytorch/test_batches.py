@@ -172,21 +172,6 @@ def test_restarted_worker_does_not_replay_an_augmented_stream(draw_noise, option
     assert list(map(int, take_values(loader, 5, 1))) == VALUES[50:60]
 
 
-@pytest.mark.parametrize("create_generator", [random.Random, np.random.RandomState, np.random.default_rng])
-def test_stream_that_stores_its_random_generator_is_skipped_unless_it_consumes_a_queue(create_generator):
-    """WRONG-22"""
-
-    class NoisyStream(IterableDataset):
-        def __init__(self, source):
-            self.source, self.noise = source, create_generator(0)
-
-        def __iter__(self):
-            return (value + self.noise.random() / 2 for value in self.source)
-
-    assert list(map(int, take_values(DataLoader(NoisyStream(VALUES), 10), 5, 1))) == VALUES[50:60]
-    assert list(map(int, take_values(DataLoader(NoisyStream(iter(VALUES)), 10), 5, 20))) == VALUES
-
-
 @pytest.mark.xfail(strict=True, reason="WRONG-22: with a private generator and no labels, a stream looks like a queue")
 def test_restarted_worker_does_not_replay_a_stream_that_a_private_generator_augments():
     loader = DataLoader(AugmentedStream(random.SystemRandom().random), 10)

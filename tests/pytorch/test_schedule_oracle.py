@@ -267,6 +267,19 @@ def test_scheduler_that_is_stepped_after_every_fifth_step_is_refused():
             schedule.infer_unit()
 
 
+def test_scheduler_call_may_be_left_out_whenever_the_scale_changes():
+    """HANG-241"""
+    optimizer = create_optimizer()
+    scheduler = SCHEDULERS["exponential"](optimizer)
+    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS)
+    unit_changes = []
+    for step in range(1, 2001):
+        if step % 100:
+            scheduler.step()
+        unit_changes.append(schedule.infer_unit())
+    assert unit_changes == [True] + [False] * 1999
+
+
 def start_schedule(get_factor, unit=None):
     optimizer = create_optimizer()
     schedule = Schedule(optimizer, schedulers.LambdaLR(optimizer, get_factor), unit, ROUNDS, LOCAL_STEPS)

@@ -245,9 +245,9 @@ class FleetStatistics:
         self._rate_factor = min(margin * rate_factor, 1)
         return True
 
-    def compute_coefficients(self, *, is_outlier: bool = False) -> Doubles:
-        """Returns the batch scales, the input scales and the shifts. An outlier gets only its batch's statistics."""
-        weights = np.ones(len(self._epsilons)) if is_outlier else self._compute_batch_weights()
+    def compute_coefficients(self) -> Doubles:
+        """Returns the batch scales, the input scales and the shifts."""
+        weights = self._compute_batch_weights()
         input_scales = (1 - weights) * np.exp(-self._committed[1])
         shifts = weights * self._limit_offsets(self._offsets[0]) - input_scales * self._committed[0]
         return np.stack([weights * np.exp(self._offsets[1]), input_scales, shifts])

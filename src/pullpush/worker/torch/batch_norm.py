@@ -11,7 +11,6 @@ from torch import Tensor, nn
 
 from pullpush.algorithm.fleet_statistics import MIN_WINDOW_VALUE_COUNT, FleetStatistics
 from pullpush.algorithm.kernels import Doubles
-from pullpush.algorithm.outlier_batches import OutlierDetector
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
 from pullpush.worker.torch.normalizer import Normalizer
 from pullpush.worker.torch.single_class_detector import SingleClassDetector
@@ -31,9 +30,6 @@ class FleetBatchNorm:
         epsilons = [layer.eps for layer in self._layers]
         self._has_convolution = any(weight.dim() > 2 for weight in model.parameters())
         self.statistics = FleetStatistics(self._channel_counts, epsilons, local_steps)
-        self._outlier_detector = OutlierDetector(self._channel_counts, epsilons)
-        self._history: list[Tensor] = []
-        """The results of `_copy_averages` at the last `_record` and after each later step."""
         modules = (
             module
             for module in model.modules()
@@ -64,9 +60,6 @@ class FleetBatchNorm:
             self._redirect_layers(means)
         for normalizer in self._normalizers:
             normalizer.reset_averages()
-        self._history = [self._copy_averages()]
-        if round_number != self._round_number + 1:  # A refitted layer changes the inputs of the later ones.
-            self._outlier_detector.reset()
         counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
         if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
             self.statistics.step_factors = self._compute_step_factors(self._optimizer)
@@ -109,7 +102,6 @@ class FleetBatchNorm:
         It keeps the buffers close to the local model, for the caller's validation.
         """
         if step_count < self._next_step_count and not self._has_unfrozen_layer():
-            self._history.append(self._copy_averages())
             return False
         has_calibrated = self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0
         if self._has_other_data_channels():
@@ -229,7 +221,9 @@ class FleetBatchNorm:
 
     def _record(self, step_count: int) -> Doubles:
         """Returns each channel's batch count."""
-        values = self._discard_outliers()
+        values = _gather(
+            [[normalizer.mean, normalizer.variance, normalizer.batch_count] for normalizer in self._normalizers]
+        )
         batch_counts: Doubles = values[2]
         has_deferred_calls = batch_counts[self.statistics.is_deferred].any()
         if self._recorded_step_count == 0 or has_deferred_calls:
@@ -241,26 +235,7 @@ class FleetBatchNorm:
             for index in self._remeasured_indices:
                 self._normalizers[index].reset_averages()
         self.statistics.record(step_count, values[:2], batch_counts)
-        self._history = [self._copy_averages()]
         return batch_counts
-
-    def _list_averages(self) -> list[Tensor]:
-        return [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in self._normalizers]
-
-    def _copy_averages(self) -> Tensor:
-        """Returns [3, channel], without waiting for the device."""
-        device = self._normalizers[0].mean.device
-        return torch.cat([tensor.to(device) for tensor in self._list_averages()]).view(3, -1)
-
-    def _discard_outliers(self) -> Doubles:
-        """Rewinds the averages to the step before any outlier since the last `_record`, and returns them."""
-        history = torch.stack([*self._history, self._copy_averages()]).cpu().double()
-        step_count = self._outlier_detector.count_usable_steps(history.numpy(), self.statistics.averaging_rate)
-        if step_count < len(self._history):
-            parts = history[step_count].flatten().split(3 * self._channel_counts)
-            torch._foreach_copy_(self._list_averages(), parts)
-        values: Doubles = history[step_count].numpy()
-        return values
 
     def _record_calls(self) -> None:
         indices, value_counts, sample_counts = _gather(
@@ -281,15 +256,11 @@ class FleetBatchNorm:
         self._deferred_indices = [*self._list_layer_indices(self.statistics.is_deferred), *self._remeasured_indices]
         self._remeasured_indices.clear()
         self._load_coefficients()
-        limits = torch.from_numpy(self._outlier_detector.compute_limits()).split(self._channel_counts)
-        torch._foreach_copy_([normalizer.square_limits for normalizer in self._normalizers], limits)
 
     def _load_coefficients(self) -> None:
-        arrays = self.statistics.compute_coefficients(), self.statistics.compute_coefficients(is_outlier=True)
-        parts = [torch.from_numpy(array).split(self._channel_counts, dim=-1) for array in arrays]
-        for normalizer, *values in zip(self._normalizers, *parts, strict=True):
-            targets = [normalizer.coefficients, normalizer.outlier_coefficients]
-            torch._foreach_copy_(targets, values)
+        parts = torch.from_numpy(self.statistics.compute_coefficients()).split(self._channel_counts, dim=1)
+        for normalizer, part in zip(self._normalizers, parts, strict=True):
+            torch._foreach_copy_(normalizer.coefficients, part.unbind())
 
     def _store_buffers(self, statistics: Doubles) -> None:
         parts = np.split(statistics, np.cumsum(self._channel_counts[:-1], dtype=np.int64), axis=1)

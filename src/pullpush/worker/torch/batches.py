@@ -216,10 +216,10 @@ def _list_stored_iterators(components: list[Any]) -> list[object]:
 def _fork_generators(components: list[Any]) -> Iterator[None]:
     """Makes the next epoch draw the same random numbers as one that starts in this context."""
     torch_states = [(part, part.get_state()) for part in (torch.default_generator, *_list_generators(components))]
-    other_states = [(part, _read_state(part)) for part in _list_other_generators(components)]
+    python_state, numpy_state = random.getstate(), np.random.get_state()
     yield
-    for part, other_state in other_states:
-        _write_state(part, other_state)
+    random.setstate(python_state)
+    np.random.set_state(numpy_state)
     for generator, state in torch_states:
         generator.set_state(state)
     for component in components:
@@ -262,16 +262,9 @@ def _list_other_generators(components: list[Any]) -> list[Any]:
 
 
 def _read_state(generator: Any) -> bytes:
-    if isinstance(generator, np.random.Generator):
-        return pickle.dumps(generator.bit_generator.state)
-    return pickle.dumps(generator.getstate() if hasattr(generator, "getstate") else generator.get_state(legacy=False))
-
-
-def _write_state(generator: Any, state: bytes) -> None:
-    if isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = pickle.loads(state)
-    else:
-        (generator.setstate if hasattr(generator, "setstate") else generator.set_state)(pickle.loads(state))
+    if generator is random:
+        return pickle.dumps(random.getstate())
+    return pickle.dumps(np.random.get_state() if generator is np.random else generator)
 
 
 def _reseed_other_generators(generators: list[Any], entropy: list[int]) -> None:

@@ -6,14 +6,13 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from pullpush.algorithm.outlier_batches import MAX_CHANNEL_FRACTION, MAX_SQUARE_RATIO
 from pullpush.worker.torch.hidden_channels import find_hidden_channels
 
 
 class Normalizer:
     """Normalizes batches and averages their statistics.
 
-    A batch's own forward pass does not change its output, so activation checkpointing recomputes it exactly.
+    The output depends on no state that a forward pass changes, so activation checkpointing recomputes it exactly.
     """
 
     def __init__(
@@ -28,8 +27,7 @@ class Normalizer:
         self.averaging_rate = averaging_rate
         self._zeros = torch.zeros_like(running_mean, dtype=torch.promote_types(running_mean.dtype, torch.float32))
         self._ones = self._zeros + 1
-        self.coefficients, self.outlier_coefficients = (self._zeros.repeat(3, 1) for _ in range(2))
-        self.square_limits = self._zeros + torch.inf
+        self.coefficients = [self._zeros.clone() for _ in range(3)]
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
@@ -78,18 +76,9 @@ class Normalizer:
             self._has_read_graph = True
         self.is_hidden.copy_(find_hidden_channels(inputs))
 
-    def select_coefficients(self, mean_squares: Tensor) -> Tensor:
-        """Takes a batch's mean square in each channel. The committed statistics would pass on an outlier's size."""
-        is_outlier = (mean_squares > self.square_limits).sum() > int(MAX_CHANNEL_FRACTION * self.mean.numel())
-        # The limits follow a gradual growth. Raising them does not change the verdict on a recomputed batch.
-        self.square_limits.clamp_(min=mean_squares * (MAX_SQUARE_RATIO * ~is_outlier))
-        return torch.where(is_outlier, self.outlier_coefficients, self.coefficients)
-
     def _normalize_plainly(self, inputs: Tensor, gain: Tensor, bias: Tensor) -> Tensor:
-        mean_squares = inputs.detach().to(self.mean.dtype).square().mean([0, *range(2, inputs.dim())])
-        coefficients = self.select_coefficients(mean_squares.to(self.mean.device))
         # A replica of `nn.DataParallel` on another device gets copies, so only the first device's statistics count.
-        tensors = gain, bias, self.mean, self.variance, self.batch_count, *coefficients.unbind()
+        tensors = gain, bias, self.mean, self.variance, self.batch_count, *self.coefficients
         gain, bias, mean, variance, batch_count, batch_scale, input_scale, shift = (
             tensor.to(inputs.device) for tensor in tensors
         )
@@ -105,25 +94,24 @@ class _Normalization(torch.autograd.Function):
 
     @staticmethod
     def forward(context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, normalizer: Normalizer) -> Tensor:
+        batch_scale, input_scale, shift = normalizer.coefficients
         normalizer.batch_count.add_(1)
         mean, variance = torch.batch_norm_update_stats(
             inputs, normalizer.mean, normalizer.variance, normalizer.averaging_rate
         )
-        coefficients = normalizer.select_coefficients(variance.addcmul(mean, mean))
-        batch_scale, input_scale, shift = coefficients.unbind()
         inverse_deviation = (variance + normalizer.epsilon).rsqrt_()
         # The input is `normalized / inverse_deviation + mean`, so the whole map is affine in the normalized input.
         total_scale = batch_scale.addcdiv(input_scale, inverse_deviation)
         total_shift = shift.addcmul(input_scale, mean)
         context.normalizer = normalizer
-        context.save_for_backward(inputs, gain, mean, inverse_deviation, total_scale, total_shift, coefficients)
+        context.save_for_backward(inputs, gain, mean, inverse_deviation, total_scale, total_shift)
         options = False, 0.0, normalizer.epsilon, False
         return torch.batch_norm(inputs, gain * total_scale, bias.addcmul(gain, total_shift), mean, variance, *options)
 
     @staticmethod
     def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor, Tensor, None]:
-        inputs, gain, mean, inverse_deviation, total_scale, total_shift, coefficients = context.saved_tensors
-        batch_scale, input_scale, shift = coefficients.unbind()
+        inputs, gain, mean, inverse_deviation, total_scale, total_shift = context.saved_tensors
+        batch_scale, input_scale, shift = context.normalizer.coefficients
         options = True, context.normalizer.epsilon, [True, True, True]
         input_errors, scale_errors, bias_errors = torch.ops.aten.native_batch_norm_backward.default(
             errors, inputs, gain * batch_scale, None, None, mean, inverse_deviation, *options

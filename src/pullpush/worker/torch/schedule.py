@@ -21,6 +21,8 @@ from pullpush.worker.torch.schedule_fit import MIN_RATE
 from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_IRREGULAR_STEP_COUNT = 8
+_MAX_MISSING_CALL_FRACTION = 0.02
+"""A loop may leave out `scheduler.step()` whenever a gradient scaler changes its scale."""
 _RATE_NAME = "learning rate"
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
@@ -59,7 +61,7 @@ class Schedule:
         self._schedule_round = 0
         self._call_count = 0
         self._irregular_step_count = 0
-        self._missing_call_count = 0
+        self._missing_call_count = 0.0
         self._round_state: Any = None
         self._has_started = has_started
         self._round_unit_error: ConfigError | None = None
@@ -106,7 +108,8 @@ class Schedule:
             rate = get_learning_rate(group)
             self._script_rates.append((rate, rate / (max(_read_rates(self._optimizer)[:index]) or math.nan)))
             is_unedited = np.isclose(stored[index : index + 1, 1:], self._script_rates[index], atol=0).any()
-            if is_unedited and stored[:index, 0].max() > 0:
+            # Before the first round, the scheduler has yet to replay the group's decay.
+            if is_unedited and self._round_state is not None and stored[:index, 0].max() > 0:
                 reference = int(stored[:index, 0].argmax())
                 rate = float(groups[reference]["initial_lr" if function else "lr"])
                 rate *= float(stored[index, 0] / stored[reference, 0])
@@ -197,6 +200,7 @@ class Schedule:
             is_inconsistent = call_count > 0
         else:
             # A gradient scaler that skips steps causes extra calls, but not for many steps in a row.
+            self._missing_call_count = max(self._missing_call_count - _MAX_MISSING_CALL_FRACTION, 0)
             self._missing_call_count += max(batch_step_count - call_count, 0)
             is_inconsistent = max(self._irregular_step_count, self._missing_call_count) >= _MAX_IRREGULAR_STEP_COUNT
         if is_inconsistent:
