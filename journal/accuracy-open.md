@@ -10,10 +10,11 @@
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
-| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`. |
+| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](accuracy-51-mixed-clusters.md). |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs |
 | ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
 | [ACCURACY-17](accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
+| [ACCURACY-50](accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late | 9 more than their absence, with the current rule |
 
 ## Attempts that failed
 
@@ -27,4 +28,4 @@ Each is a short search over settings and constants, in single simulations of tha
 | ACCURACY-13 | A class at 0%, against 33% | Doubling the margins and tripling the clip range: 1%. With two classes per worker, a squared penalty along the displacements gained 1.1 points on four seeds and a cubed one lost 3; both weaken the tested defense against small shifts. A limit of at least 1.5 times the (f + 1)-th largest worker's projection changed four seeds by -4.0 to 2.7 points, and gave attackers up to 16. |
 | ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 
-The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to 40 to report it.
+The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to 40 and 9101 to 9103 to report it.

@@ -16,6 +16,7 @@ from pullpush.algorithm.settings import AlgorithmSettings
 
 SMALL_RUN = {"worker_count": 20, "round_count": 100, "local_steps": 100}
 LARGEST_SHARDS = {"task": "long-tail", "has_largest_shards": True}
+SORTED_SHARDS = {"round_count": 200, "local_steps": 40, "adjustment_strength": 0.0, "has_stragglers": False}
 
 
 def mark_known_issue(reason):
@@ -212,3 +213,29 @@ def test_f_plus_one_workers_are_not_taken_for_opponents_late_in_a_run():
 def test_attack_in_the_last_round_costs_at_most_two_points():
     scenario = SCENARIOS["cnn"] | {"round_count": 60, "is_rate_constant": True}
     assert measure_accuracy(attack="last-round", strength=1.3, **scenario) > measure_accuracy(**scenario) - 2
+
+
+@pytest.mark.parametrize(
+    "start_progress",
+    [0.545, pytest.param(0.25, marks=mark_known_issue("ACCURACY-50: a bias that changes before round 60 is accepted"))],
+)
+def test_workers_with_sorted_shards_that_begin_to_reverse_updates_cost_little_more_than_their_absence(start_progress):
+    """ACCURACY-50. Each attacker shares its two classes with one honest worker, which must keep its weight."""
+    options = SORTED_SHARDS | {"class_group_count": 10, "is_spread_out": True, "start_progress": start_progress}
+    expected = measure_accuracy(attack="absent", **options)
+    assert measure_accuracy(attack="flip-update", **options) > expected - 2
+
+
+def test_shards_sorted_into_clusters_of_mixed_sizes_are_learned_as_under_the_mean():
+    """ACCURACY-51. The clusters have f and f + 1 workers."""
+    options = SORTED_SHARDS | {"class_group_count": 8}
+    assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
+
+
+def test_honest_worker_with_a_sorted_shard_is_not_taken_for_an_opponent_after_round_100():
+    """ACCURACY-50"""
+    simulation = Simulation(Scenario(class_group_count=10, **SMALL_RUN | SORTED_SHARDS), AlgorithmSettings())
+    with threadpool_limits(1):
+        for _ in range(150):
+            simulation.run_round()
+            assert simulation.round_number <= 100 or simulation.weight_fractions.min() > 0.5

@@ -33,6 +33,7 @@ def compute_factors(biases, scales=1.0, trusts=1.0, absent_round_count=0):
         sketches = fleet.draw_sketches()
         sketches[0] += bias * direction
         inputs = SimpleNamespace(workers=np.arange(40), sketches=scale * sketches, shard_weights=SHARD_WEIGHTS)
+        inputs.squared_norms, inputs.step_fractions = np.square(inputs.sketches), np.ones(40)
         update_exemptions(state, inputs, np.r_[trust, np.ones(39)], np.ones(40))
         factor, *other_factors = compute_exemption_factors(state, inputs, 1.25)
         assert set(other_factors) == {1}
@@ -115,3 +116,14 @@ def test_shard_that_stops_undoing_the_previous_aggregate_falls_to_the_cap_at_onc
 
     *earlier_fractions, last_fraction = compute_weight_fractions(41, undo_aggregate)
     assert min(earlier_fractions) > 0.5 and (last_fraction < 0.1) == is_capped
+
+
+@pytest.mark.parametrize(("scale", "step_fraction", "expected"), [(0, 1, CAPPED_FACTOR), (0.03, 0.03, 1), (0.3, 1, 1)])
+def test_update_near_zero_falls_to_the_cap_unless_it_has_few_steps(scale, step_fraction, expected):
+    """ACCURACY-52"""
+    fleet = Fleet(40)
+    sketches = fleet.draw_sketches()
+    sketches[0] *= scale
+    step_fractions = np.r_[step_fraction, np.ones(39)]
+    result = fleet.compute_weights(sketches, shard_weights=SHARD_WEIGHTS, step_fractions=step_fractions)
+    assert result.weight_fractions[0] == expected

@@ -50,6 +50,9 @@ MAX_PROJECTION_SHARE = 0.13
 filter's limit along the model's displacements."""
 PROJECTION_PERSISTENCE_RANGE = (1.1, 1.3)
 """A larger shard has a wider limit, which fades out over this range of its persistence."""
+IDLE_NORM_RANGE = (0.05, 0.1)
+"""The multiples of the median norm per step at which an update loses all and none of its exemption, in that round only.
+An update near zero shortens the aggregate by its weight, and the other workers' drift corrections amplify that."""
 EXEMPTION_RECOVERY = 0.01
 """Per round."""
 RESTART_GROWTH = 4.0
@@ -159,6 +162,8 @@ def compute_exemption_factors(state: FilterState, inputs: RuleInputs, max_shard_
     """Returns the factor on each nominal weight that removes the lost part of its excess over the cap."""
     cap = compute_weight_cap(inputs.shard_weights, max_shard_weight)
     losses = np.minimum(state.exemption_rows[inputs.workers, -1], 1)
+    norms = np.sqrt(inputs.squared_norms.sum(axis=1)) / np.maximum(inputs.step_fractions, 1e-6) + 1e-100
+    losses = np.maximum(losses, np.interp(norms / np.median(norms), IDLE_NORM_RANGE, [1, 0]))
     factors: Doubles = 1 - losses * np.maximum(1 - cap / inputs.shard_weights, 0)
     return factors
 

@@ -7,7 +7,7 @@ lack exceed them severalfold. Any f + 1 workers include an honest one, so a bias
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
 
 MIN_BIAS = 1.3
@@ -22,17 +22,55 @@ MAX_BIAS_RATIO = 2.5
 MAX_COMPONENT = 12.0
 """Of a residual along a displacement of the model, in multiples of the median row's component."""
 COSINE_GAP_RANGE = (0.5, 0.7)
-"""Of the median row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. Dirichlet
-shards stay below 0.45, and shards sorted by class exceed 0.75. See journal/accuracy-13-classes-of-few-workers.md."""
+"""Of a row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. The median is
+below 0.45 on Dirichlet shards, and above 0.75 on sorted ones. See journal/accuracy-13-classes-of-few-workers.md."""
+REVERSED_COSINE_RANGE = (-0.6, -0.2)
+"""Of a deviation's cosine with its sender's long sum, as a multiple of the (f + 1)-th lowest: from trust 0 to 1."""
+CLIPPED_COSINE_RANGE = (0.3, 0.7)
+"""The same for a clipped update. It fades out over CLIP_FACTOR_RANGE."""
+CLIP_FACTOR_RANGE = (0.8, 1.0)
+MIN_CLUSTER_COSINE = 0.9
+"""Of a long sum's largest cosine with another one, as a multiple of the median. A worker below this is not tested,
+because one with mixed classes has no fixed bias."""
+MIN_REFERENCE_COSINE = 0.1
+"""If the (f + 1)-th lowest cosine is below this, an honest bias has changed too, and no worker loses trust."""
 
 
-def compute_fragmentation(rows: Floats, group_size: int) -> float:
-    """Returns 1 if most of the nonzero `rows` are in distinct clusters of 2 to `group_size` rows, and 0 if not."""
+def compute_fragmentation(rows: Floats, group_size: int, allows_mixed_sizes: bool) -> float:
+    """Returns 1 if most of the nonzero `rows` are in distinct clusters of 2 to `group_size` rows, and 0 if not.
+
+    With `allows_mixed_sizes`, over 2 x `group_size` such rows suffice if most rows are in clusters of any size.
+    """
     units = normalize_rows(rows[rows.any(axis=1)]).astype(np.float32)
     if len(units) <= 4 * group_size:  # The median needs a large honest majority.
         return 0.0
     cosines = np.sort(multiply_arrays(units, units.T), axis=1)
-    return float(np.interp(np.median(cosines[:, -2] - cosines[:, -group_size - 1]), COSINE_GAP_RANGE, [0, 1]))
+    small_cluster_gaps = cosines[:, -2] - cosines[:, -group_size - 1]
+    cluster_gaps = np.diff(cosines[:, len(units) // 2 : -1], axis=1).max(axis=1)
+    mixed_gap = allows_mixed_sizes * min(np.median(cluster_gaps), np.sort(small_cluster_gaps)[-2 * group_size - 1])
+    return float(np.interp(max(np.median(small_cluster_gaps), mixed_gap), COSINE_GAP_RANGE, [0, 1]))
+
+
+def compute_bias_change_losses(
+    rows: Floats, is_sealed: NDArray[np.bool_], deviations: Floats, clip_factors: Doubles, group_size: int
+) -> Doubles:
+    """Returns the trust to remove from at most `group_size` workers whose `deviations` do not continue their `rows`.
+
+    In a fragmented fleet every worker has a large bias, so the group filter accepts another one in its place. An honest
+    bias keeps its direction, and grows if its worker loses weight. See journal/accuracy-50-changed-bias.md.
+    """
+    units = normalize_rows(rows).astype(np.float32)
+    cosines = (units[is_sealed] * normalize_rows(deviations)).sum(axis=1)
+    cluster_cosines = np.sort(multiply_arrays(units[is_sealed], units.T), axis=1)[:, -2]
+    cosines[cluster_cosines <= MIN_CLUSTER_COSINE * np.median(cluster_cosines)] = 1
+    reference = np.sort(cosines)[group_size]
+    if reference < MIN_REFERENCE_COSINE:
+        return np.zeros(len(deviations))
+    reversed_losses = np.interp(cosines / reference, REVERSED_COSINE_RANGE, [1, 0])
+    clipped_losses = np.interp(cosines / reference, CLIPPED_COSINE_RANGE, [1, 0])
+    clipped_losses *= np.interp(clip_factors, CLIP_FACTOR_RANGE, [1, 0])
+    losses: Doubles = 0.999 * np.maximum(reversed_losses, clipped_losses)
+    return losses
 
 
 def find_minorities(rows: Floats, displacement_directions: Floats, group_size: int) -> NDArray[np.bool_]:

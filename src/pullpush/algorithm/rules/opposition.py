@@ -69,12 +69,13 @@ def _filter_overshoots(state: FilterState, workers: Indices, cosines: Doubles, g
 
 
 def filter_opposition(
-    state: FilterState, inputs: RuleInputs, is_minority: NDArray[np.bool_], group_size: int
+    state: FilterState, inputs: RuleInputs, is_minority: NDArray[np.bool_], group_size: int, is_fragmented: bool
 ) -> Doubles:
     """Returns each contribution's trust, which is below 1 for at most `group_size` of them, and advances `state`.
 
     `state.opposition_rows[worker]` is the decayed sum of the worker's agreements, and the trust that it has lost.
-    A contribution with `is_minority` shares its bias with an honest worker, and loses nothing.
+    A contribution with `is_minority` shares its bias with an honest worker, and loses nothing. With `is_fragmented`,
+    the others oppose an honest worker whose classes have too little weight, so that sum causes no further loss.
     """
     rows, workers, directions = state.opposition_rows, inputs.workers, normalize_rows(inputs.sketches)
     weighted = (1 - rows[workers, 1:]) * directions
@@ -96,7 +97,7 @@ def filter_opposition(
         # One of the group_size + 1 lowest is honest, so a minority that is larger than a group keeps its trust.
         support = _SUPPORT_FACTOR * min(ascending[group_size], 0)
         min_losses = np.interp((sums - support) / median, TRUST_RANGE, [1, 0])
-        min_losses[is_exempt | is_minority] = 0
+        min_losses[is_exempt | is_minority | is_fragmented] = 0
         max_losses = np.interp(sums / median, RECOVERY_RANGE, [1, 0])
         rows[workers, 1] = np.clip(rows[workers, 1], min_losses, max_losses)
     trust: Doubles = np.maximum(1 - rows[workers, 1].astype(np.float64), _MIN_TRUST)

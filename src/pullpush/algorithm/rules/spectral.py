@@ -18,7 +18,7 @@ from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterSt
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
-from pullpush.algorithm.rules.minorities import compute_fragmentation, find_minorities
+from pullpush.algorithm.rules.minorities import compute_bias_change_losses, compute_fragmentation, find_minorities
 from pullpush.algorithm.rules.new_data import relax_clip_factors
 from pullpush.algorithm.rules.opposition import filter_opposition
 from pullpush.algorithm.rules.tensor_filter import filter_tensors
@@ -79,10 +79,10 @@ class SpectralRule(AggregationRule):
             max_supported_ratio = MAX_SUPPORTED_RATIO + warmup / (1 + filter_state.aggregate_count)
             projection_factors = compute_projection_factors(filter_state, inputs, group_size, max_shard_weight)
             noise_trust = _filter_noise(inputs, filter_state, group_size, max_shard_weight)
-            trust, coverage, is_minority = _compute_trust(
+            trust, coverage, is_minority, is_fragmented = _compute_trust(
                 inputs, clip_factors, projection_factors, filter_state, group_size, max_supported_ratio
             )
-            ceiling = filter_opposition(filter_state, inputs, is_minority, group_size)
+            ceiling = filter_opposition(filter_state, inputs, is_minority, group_size, is_fragmented)
             trust = np.minimum(trust, ceiling)
             factors = clip_factors[:, None] * tensor_factors
             tensor_trust = filter_tensors(filter_state, inputs, factors, coverage, trust, group_size)
@@ -122,6 +122,10 @@ def _clip_norms(inputs: RuleInputs, state: FilterState, byzantine_count: int) ->
     return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
 
 
+def _find_large_shards(inputs: RuleInputs, max_shard_weight: float) -> NDArray[np.bool_]:
+    return inputs.shard_weights > NOISE_WEIGHT_RATIO * compute_weight_cap(inputs.shard_weights, max_shard_weight)
+
+
 def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_shard_weight: float) -> Doubles:
     """Returns a factor on this round's trust. Clipped noise has little bias, but ruins the model at a large weight.
 
@@ -130,8 +134,7 @@ def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_s
     """
     norms = np.sqrt(inputs.squared_norms.sum(axis=1))
     losses = np.interp(norms / (np.sort(norms)[-group_size - 1] + 1e-100), NOISE_NORM_RANGE, [0, 0.999])
-    cap = compute_weight_cap(inputs.shard_weights, min(max_shard_weight, MAX_UNTESTED_SHARD_WEIGHT))
-    losses *= inputs.shard_weights > NOISE_WEIGHT_RATIO * cap
+    losses *= _find_large_shards(inputs, min(max_shard_weight, MAX_UNTESTED_SHARD_WEIGHT))
     short_sums = state.worker_rows[inputs.workers, -SKETCH_SIZE - 1 : -1]
     cosines = (normalize_rows(short_sums) * normalize_rows(inputs.sketches)).sum(axis=1)
     factors: Doubles = 1 - losses * np.interp(np.abs(cosines), NOISE_COSINE_RANGE, [1, 0])
@@ -163,8 +166,11 @@ def _compute_trust(
     state: FilterState,
     group_size: int,
     max_supported_ratio: float,
-) -> tuple[Doubles, Doubles, NDArray[np.bool_]]:
-    """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`."""
+) -> tuple[Doubles, Doubles, NDArray[np.bool_], bool]:
+    """Returns each contribution's trust, coverage and membership in a minority, and adds this round to `state`.
+
+    The last value is whether the test for a changed bias applies in full.
+    """
     rows = state.worker_rows
     is_sealed = np.isin(np.arange(len(rows)), inputs.workers)
     ceiling: Doubles = np.minimum(1 - rows[is_sealed, -1] + TRUST_RECOVERY, 1)
@@ -178,8 +184,12 @@ def _compute_trust(
     # updates that the model receives at a lower weight.
     totals = np.split(rows[:, :-1], len(DEVIATION_SUM_DECAYS), axis=1)
     is_minority = find_minorities(totals[0], directions, group_size)
-    fragmentation = compute_fragmentation(totals[0], group_size)
+    # The model follows a shard above the cap, which changes honest biases too.
+    is_capped = not _find_large_shards(inputs, MAX_UNTESTED_SHARD_WEIGHT).any()
+    fragmentation = compute_fragmentation(totals[0], group_size, allows_mixed_sizes=is_capped)
     fragmentation *= float(np.interp(state.aggregate_count, FRAGMENTATION_ROUND_RANGE, [0, 1]))
+    if change_weight := fragmentation * is_capped:
+        trust -= change_weight * compute_bias_change_losses(totals[0], is_sealed, deviations, clip_factors, group_size)
     is_tested = is_sealed & ~is_minority
     if is_tested.sum() <= 4 * group_size:  # The limits need a large honest majority among the tested rows.
         is_tested = is_sealed
@@ -206,4 +216,4 @@ def _compute_trust(
             changes[is_sealed] = trust[:, None] * (deviations - (1 - DEVIATION_SUM_DECAYS[-1]) * total[is_sealed])
             filter_rows(changes, np.zeros_like(directions))
     rows[is_sealed, -1] = 1 - np.minimum(ceiling, TRUST_SLACK * trust)
-    return np.minimum(trust, ceiling, out=trust), coverage, is_minority[is_sealed]
+    return np.minimum(trust, ceiling, out=trust), coverage, is_minority[is_sealed], change_weight == 1
