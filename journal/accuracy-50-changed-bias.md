@@ -25,6 +25,7 @@ The worst of those seeds ends 0.1 points below absence.
 | Testing workers outside clusters too | Two honest workers with all classes lost their weight, and the run 1.5 points. |
 
 **Still open.** An attack that begins after the first rounds but before about round 60 costs as much as before, and so does one from a worker that joins late: their long sums hold no honest bias to compare with.
+Fleets with a shard above the cap are unprotected: with a quarter of the data in one attacker's shard, flipped labels cost 28 points more than absence in a simulation.
 In a simulated warm start, reversed updates from round 1 cost 9 points more than absence.
 
 **Tests.** `test_workers_with_sorted_shards_that_begin_to_reverse_updates_cost_little_more_than_their_absence`, whose early case is expected to fail, and

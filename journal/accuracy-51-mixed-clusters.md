@@ -10,5 +10,6 @@ Simulations with stragglers on the unused seeds 9101 to 9103 rose from 63.1 to 6
 **Failed attempt.** With a shard above the cap, the same change cost one honest run of `long-tail` 6 points, so such fleets keep the old condition.
 
 **What remains** belongs to ACCURACY-13: the support begins in round 60, and the worst of those seeds still ends 3.9 points behind `mean`.
+With the shard sizes of `long-tail`, five honest simulations of sorted shards ended 2 to 17 points behind it, before and after this fix.
 
 **Test.** `test_shards_sorted_into_clusters_of_mixed_sizes_are_learned_as_under_the_mean`.

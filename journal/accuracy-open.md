@@ -10,11 +10,11 @@
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
-| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](accuracy-51-mixed-clusters.md). |
+| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](accuracy-51-mixed-clusters.md), or 17 if the shards are very unequal. |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs |
 | ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
 | [ACCURACY-17](accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
-| [ACCURACY-50](accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late | 9 more than their absence, with the current rule |
+| [ACCURACY-50](accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late, or a shard above the cap | 10 more than their absence, and 28 with such a shard, with the current rule |
 
 ## Attempts that failed
 
