@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client
@@ -16,6 +17,7 @@ from pullpush.protocol.messages import Announcement, Placement
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.service import Coordinator
 from pullpush.worker.connection import Connection
+from pullpush.worker.uploader import Uploader
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS
 from tests.server.test_history_order import RECORDS, cluster  # noqa: F401
@@ -130,6 +132,38 @@ def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_
         fault.result()
         assert outcome.is_included
         assert client.get_head().contributors == (0,)
+
+
+def test_retry_of_a_held_slice_succeeds_after_min_local_steps_is_raised(tmp_path, monkeypatch):
+    """WRONG-203: worker 0 repeats its upload, as after a lost acknowledgement, while the round waits for worker 1."""
+    send_slice = Uploader._send_slice
+    refusals = []
+
+    async def send_twice(uploader, name, header, index, payload):
+        await send_slice(uploader, name, header, index, payload)
+        if header.steps == 2 and not refusals:
+            path.write_text(path.read_text().replace("min_local_steps = 1", "min_local_steps = 8"))
+            # Another contribution is a `duplicate`, and is retried, until the aggregator has the new minimum.
+            await send_slice(Uploader(uploader._connection), name, replace(header, nonce="other"), index, payload)
+            await send_slice(uploader, name, header, index, payload)
+            refusals.append(uploader.refusal)
+
+    def train_round(worker, step_count):
+        worker.begin_round()
+        return worker.finish_round(step_count, 1.0)
+
+    monkeypatch.setattr(Uploader, "_send_slice", send_twice)
+    run = RunSettings(rounds=9, local_steps=10, min_local_steps=1, quorum=2)
+    with (
+        ThreadPoolExecutor() as pool,
+        start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster,
+        ArrayWorker(TENSORS, path := cluster.config.path, index=0) as first,
+        ArrayWorker(TENSORS, path, index=1) as second,
+    ):
+        outcome = pool.submit(train_round, first, 2)
+        wait_until(lambda: refusals or outcome.done())
+        assert train_round(second, 10).is_included
+        assert outcome.result().is_included
 
 
 def test_worker_prefers_the_leader_of_a_new_etcd_cluster_to_a_higher_epoch(cluster):

@@ -34,7 +34,7 @@ def init(
     from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, list_obsolete_bundles, write_bundles
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
     from pullpush.launcher.initial_model import prepare_initial_model
-    from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts
+    from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts, read_former_revisions
 
     plan = ClusterPlan(
         servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
@@ -47,6 +47,13 @@ def init(
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
     for hosts in read_former_hosts(config):
         print(f"{cluster_file}: {describe_former_hosts(hosts)}", file=sys.stderr)
+    if (former := read_former_revisions(config)).last_left >= 0 or former.returned:
+        print(
+            f"{cluster_file}: most replicas have changed hosts. An unfinished run that has not committed since then "
+            "waits until you stop the previous hosts' servers and copy their data directories. If those hosts are "
+            "lost, or you undid an edit whose hosts never ran, use the `pullpush resume` command that `status` shows",
+            file=sys.stderr,
+        )
     directories = {bundle.host: str(bundle.directory) for bundle in bundles if not bundle.is_second}
     second_bundles = [bundle for bundle in bundles if bundle.is_second]
     worker_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if not bundle.is_for_servers}

@@ -35,7 +35,7 @@ class FormerRevisions(msgspec.Struct, frozen=True):
     """Those with a host that the run left, with a majority of its replicas, and now uses again."""
 
 
-def _read_former_revisions(config: Config) -> FormerRevisions:
+def read_former_revisions(config: Config) -> FormerRevisions:
     try:
         content = (config.credentials_directory / FORMER_REVISIONS_FILE_NAME).read_bytes()
         return msgspec.json.decode(content, type=FormerRevisions)
@@ -85,7 +85,7 @@ def check_copied_directories(config: Config, view: ReplicaView) -> None:
     if head is None or _get_revision(head) >= (config.run.revision or 0):
         return
     heads = {name: status.head for name, status in view.statuses.items() if status.head}
-    former = _read_former_revisions(config)
+    former = read_former_revisions(config)
     # Any other head may have stayed on its host while the run committed later rounds on others.
     holders = {name for name, own in heads.items() if own.commit.is_final or _get_revision(own) not in former.returned}
     holders |= view.ready.keys()

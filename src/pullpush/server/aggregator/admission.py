@@ -81,7 +81,9 @@ class Admission:
             raise RefusedError("early", f"the open round is {uploads.round}, not {header.round}")
         if header.parent_hash != announcement.head.model_hash:
             raise RefusedError("wrong-parent", f"round {uploads.round} starts from {announcement.head.model_hash}")
-        if not config.min_local_steps <= header.steps <= config.run.local_steps:
+        # A held slice still counts after `min_local_steps` is raised, so its retry must not be refused.
+        is_repeat = (held := uploads.held.get((worker, index))) is not None and held.receipt.header == header
+        if not is_repeat and not config.min_local_steps <= header.steps <= config.run.local_steps:
             limits = f"{config.min_local_steps} to {config.run.local_steps}"
             raise RefusedError("wrong-steps", f"a contribution has {limits} steps, not {header.steps}")
         if index not in uploads.slicing.indices:
