@@ -11,6 +11,8 @@ One ready replica no longer ends that wait, since it may have been cut off.
 
 **Cost.** Replacing two lost hosts of three under new names needs `resume`.
 
-**Limit.** These still give up every copy of a round, which the threat model excludes: replacing the second host while the first replacement is not ready, and moving two hosts while the third is empty.
+**A gap.** The retester of recovery moved the hosts in two edits. The first replacement copied c's rounds, and then counted as a copied directory. After an edit, an empty replica now copies nothing until it has a proof.
 
-**Test.** `test_edit_that_moves_two_of_three_replicas_*` in `tests/cli/test_former_hosts.py`.
+**Limit.** Moving two hosts without their directories while the third has lost its disk and bundle looks like a new run. It gives up every copy of a round, which the threat model excludes.
+
+**Test.** `test_edit_that_moves_two_of_three_replicas_*` and `test_replacement_without_a_proof_*` in `tests/cli/test_former_hosts.py`.

@@ -1,4 +1,4 @@
-"""LOSS-34 and LOSS-60 to LOSS-62: an old or empty directory of a moved run does not end the wait for the others."""
+"""LOSS-34 and LOSS-60 to LOSS-63: an old or empty directory of a moved run does not end the wait for the others."""
 
 import contextlib
 import shutil
@@ -16,6 +16,7 @@ from pullpush.server.stored_replicas import check_copied_directories, read_forme
 from pullpush.storage.store import Store
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, commit_round
+from tests.cli.test_missing_data_directory import start_server
 from tests.cli.test_run_identity import init_options  # noqa: F401
 from tests.cli.test_unlisted_rounds import check_waiting, start_bundle
 from tests.inspection.commands import run_command
@@ -180,3 +181,48 @@ def test_edit_that_moves_two_of_three_replicas_waits_beside_the_third(tmp_path, 
         copy_replica_directories(path, 2, 20)
         with start_hosts(path, 20, 30) as client:
             assert client.get_head() == head
+
+
+def test_repeated_move_waits_beside_the_copies_of_its_first_attempt(tmp_path):
+    """LOSS-61"""
+    with create_deployment(tmp_path, "127.0.0.2") as path:
+        with start_hosts(path, 2) as client:
+            commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.2", "127.0.0.3")
+        copy_replica_directories(path, 2, 3)
+        rename_hosts(path, "127.0.0.3", "127.0.0.2")
+        rename_hosts(path, "127.0.0.2", "127.0.0.3")
+        with start_hosts(path, 3) as client:
+            check_waiting(client, "its former hosts after round 1")
+
+
+def test_run_that_returns_to_the_operators_file_waits_until_one_resume(tmp_path):
+    """LOSS-61"""
+    with create_deployment(tmp_path, "127.0.0.2") as path, Client(path, timeout_seconds=180) as client:
+        with start_server(path):
+            commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.2", "127.0.0.3")
+        rename_hosts(path, "127.0.0.3", "127.0.0.2")
+        with start_server(path):
+            check_waiting(client, "its former hosts after round 1")
+            client.resume(1)
+            commit_on_every_replica(path, client)
+        with start_server(path):
+            assert commit_on_every_replica(path, client).round == 3
+
+
+def test_replacement_without_a_proof_copies_no_round(tmp_path):
+    """LOSS-63: after a second edit, its directory would count as a copy from its former host."""
+    with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path, start_hosts(path, 4):
+        with start_hosts(path, 2, 3) as client:
+            head = commit_on_every_replica(path, client)
+        rename_hosts(path, "127.0.0.2", "127.0.0.20")
+        with start_hosts(path, 20) as client:
+
+            def read_waiting_status():
+                status = client.get_replica_statuses()["replica-0"]
+                return status and "waiting for replica-1, which" in (status.problem or "") and status
+
+            assert wait_until(read_waiting_status).head is None
+            with start_hosts(path, 3):
+                assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash

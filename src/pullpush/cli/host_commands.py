@@ -47,7 +47,7 @@ def init(
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
     for hosts in read_former_hosts(config):
         print(f"{cluster_file}: {describe_former_hosts(hosts)}", file=sys.stderr)
-    if (former := read_former_revisions(config)).last_left >= 0 or former.returned:
+    if (former := read_former_revisions(config)).last_left >= 0 or former.last_returned >= 0:
         print(
             f"{cluster_file}: most replicas have changed hosts. An unfinished run that has not committed since then "
             "waits until you stop the previous hosts' servers and copy their data directories. If those hosts are "

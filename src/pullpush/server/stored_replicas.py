@@ -8,6 +8,7 @@ import msgspec
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
+from pullpush.files import write_durably
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import NO_LOG_ID
 from pullpush.protocol.membership import FileVersion
@@ -23,6 +24,7 @@ FORMER_HOSTS_FILE_NAME = "former-hosts.json"
 """In the credentials: the replica hosts of each earlier cluster file that shares none with the current one."""
 FORMER_REVISIONS_FILE_NAME = "former-revisions.json"
 """In the credentials: a `FormerRevisions`."""
+_CONFIRMED_MOVE_FILE_NAME = "confirmed-move"
 FORMER_HOSTS_PROBLEM = "the run may have rounds on"
 
 
@@ -31,11 +33,12 @@ class FormerRevisions(msgspec.Struct, frozen=True):
 
     last_left: int = -1
     """The newest one that could commit a round on such hosts alone."""
-    returned: tuple[int, ...] = ()
-    """Those with a host that the run left, with a majority of its replicas, and now uses again."""
+    last_returned: int = -1
+    """The newest one with a host that the run left, with a majority of its replicas, and now uses again."""
 
 
 def read_former_revisions(config: Config) -> FormerRevisions:
+    """Returns the content of FORMER_REVISIONS_FILE_NAME. A damaged file stands for every earlier revision."""
     try:
         content = (config.credentials_directory / FORMER_REVISIONS_FILE_NAME).read_bytes()
         return msgspec.json.decode(content, type=FormerRevisions)
@@ -43,7 +46,7 @@ def read_former_revisions(config: Config) -> FormerRevisions:
         return FormerRevisions()
     except (OSError, ValueError):
         revision = config.run.revision or 0
-        return FormerRevisions(revision - 1, tuple(range(revision)))
+        return FormerRevisions(revision - 1, revision - 1)
 
 
 def read_former_hosts(config: Config) -> list[tuple[str, ...]]:
@@ -76,18 +79,42 @@ def _is_resumed_here(view: ReplicaView) -> bool:
     return any(status.is_resumed for status in view.statuses.values())
 
 
+def has_edit_since_head(config: Config, view: ReplicaView) -> bool:
+    """Returns whether `config` is newer than the newest head, and the operator has not resumed from that head."""
+    head = view.newest_head
+    return head is not None and _get_revision(head) < (config.run.revision or 0) and not _is_resumed_here(view)
+
+
+def _has_unconfirmed_return(config: Config) -> bool:
+    """Returns whether `config` has no revision, and no replica has been ready since the run returned to a host."""
+    if config.run.revision is not None or (former := read_former_revisions(config)).last_returned < 0:
+        return False
+    with contextlib.suppress(OSError):
+        path = config.resolve_path(config.run.data_directory, _CONFIRMED_MOVE_FILE_NAME)
+        return path.read_bytes() != msgspec.json.encode(former)
+    return True
+
+
+def confirm_return(config: Config) -> None:
+    """Records that a replica is ready, since a round that commits under the operator's file has no new revision."""
+    if _has_unconfirmed_return(config):
+        path = config.resolve_path(config.run.data_directory, _CONFIRMED_MOVE_FILE_NAME)
+        with contextlib.suppress(OSError):  # The next start then waits again.
+            write_durably(path, [msgspec.json.encode(read_former_revisions(config))])
+
+
 def check_copied_directories(config: Config, view: ReplicaView) -> None:
     """Raises UnavailableError if the run has left its hosts since its head, and most replicas have no copy from there.
 
     Call it before copying any round, after which an empty directory would look like one from a former host.
     """
     head = view.newest_head
-    if head is None or _get_revision(head) >= (config.run.revision or 0):
+    if head is None or not (has_edit_since_head(config, view) or _has_unconfirmed_return(config)):
         return
     heads = {name: status.head for name, status in view.statuses.items() if status.head}
     former = read_former_revisions(config)
     # Any other head may have stayed on its host while the run committed later rounds on others.
-    holders = {name for name, own in heads.items() if own.commit.is_final or _get_revision(own) not in former.returned}
+    holders = {name for name, own in heads.items() if own.commit.is_final or _get_revision(own) > former.last_returned}
     holders |= view.ready.keys()
     uncopied_names = sorted(name for name, status in view.statuses.items() if status.is_loaded and name not in holders)
     if not uncopied_names or view.replica_sets.intersects_every_majority(holders):

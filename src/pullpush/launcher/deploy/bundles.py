@@ -208,7 +208,7 @@ def _write_former_revisions(config: Config) -> None:
         if current_hosts.intersection(_list_replica_hosts(earlier)).difference(_list_replica_hosts(later))
         and (_has_left_majority(earlier, later) or _has_left_majority(later, config))
     }
-    former = FormerRevisions(max(left, default=-1), tuple(sorted(returned)))
+    former = FormerRevisions(max(left, default=-1), max(returned, default=-1))
     path = config.credentials_directory / FORMER_REVISIONS_FILE_NAME
     if former != FormerRevisions() or path.exists():
         files.write_durably(path, [msgspec.json.encode(former)], 0o600)

@@ -28,7 +28,12 @@ from pullpush.server.replica.log_id_file import read_log_id, write_log_id
 from pullpush.server.replica.proposal import MembershipProposal
 from pullpush.server.replica.stored_failure import StoredFailure
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
-from pullpush.server.stored_replicas import StoredReplicas, check_copied_directories
+from pullpush.server.stored_replicas import (
+    StoredReplicas,
+    check_copied_directories,
+    confirm_return,
+    has_edit_since_head,
+)
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
@@ -214,6 +219,7 @@ class Follower:
         await self._check_standing(view, logged_revoked)
         if not self.is_ready:
             check_copied_directories(self._service.config, view)
+            self._check_first_copy(view)
         await self._reach_record(view.newest_head, view)
         if view.is_obsolete(logged):
             logged = None
@@ -247,6 +253,7 @@ class Follower:
             self._failure = view.find_failure(chain.head) or state.failure
             if state.adopted_membership:
                 self.adopt_membership(state.adopted_membership)
+        confirm_return(self._service.config)
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
@@ -255,6 +262,15 @@ class Follower:
         self._write_volatile_state()
         self.problem = None
         chain.changed.notify()
+
+    def _check_first_copy(self, view: ReplicaView) -> None:
+        """Raises UnavailableError if this replica may be a replacement that would copy rounds with no proof.
+
+        After a further edit, its directory would count as one that was copied from its former host.
+        """
+        is_new = self.chain.head is None and not self._volatile_file.state
+        if is_new and has_edit_since_head(self._service.config, view) and (problem := find_missing_proof(view, None)):
+            raise UnavailableError(problem)
 
     def _update_sqlite_problem(self, peers: ReplicaView) -> None:
         problem = None if self._log.is_witness else peers.find_sqlite_problem()
