@@ -18,20 +18,17 @@ so two outages change nothing. The retester read that three early outages would 
 | Two pauses, up to three quarters (more time unused) | 9 |
 | Two pauses, up to nine tenths | 15 |
 
-**A second fix.** The nine had only five pauses, each over a tenth of the run. Two pauses now count if their lengths are within 20%, and the second comes after twice the rounds or steps of the first, which is in round 9 or later.
-Runs that fitted were also shortened, for two reasons: a partial first interval overstated the pauses' rate, and a whole pause was reserved right after one had ended. The rate is now at most that of the complete intervals, and
-a run stays unchanged if it has time for the elapsed fraction of the next pause.
+**What stays open.** The nine have only five pauses, each over a tenth of the run. Before its third occurrence, a pause is not told from an outage.
 
-| Simulated runs of 200 rounds | Before | After |
-|---|--:|--:|
-| Missed deadlines with regular pauses, of 504 | 51 | 6 |
-| The same with the first pause in round 1, of 168 | 1 | 3 |
-| Missed deadlines with pauses in random rounds, of 168 | 14 | 14 |
-| Shortened despite time for one more regular pause, of 90 | 22 | 1 |
+A first pause that comes early also overstates their rate, and can shorten a run that would have fitted.
 
-**What stays open.** A single pause cannot be told from an outage, and skipping for an outage cannot be undone. Pauses in random rounds cannot be predicted, so they can both miss the deadline and shorten a run that would have fitted.
-A pause in a leader's first round is its only sample, and can shorten the second round.
+**Two further attempts, both undone.** The retester of recovery compared them with release 0.2.2 on 1,500 random simulated runs.
 
-**Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to. Two outages of most workers that happen to be alike and evenly spaced count as a pause.
+| Attempt | Result |
+|---|---|
+| Count two pauses of similar length after equal intervals | On 504 runs of 200 rounds, misses fell from 51 to 6. But 27 of the random runs newly missed, and only 24 newly met, the deadline. A real run whose third pause was due after its end exited with 7. Planning without the pauses when nothing fits left 2 new misses, and needless skips. |
+| Take the rate from complete intervals, and reserve only the elapsed part of the next pause | Of 90 runs that fitted, 1 was shortened, against 22. But 2 of the random runs newly missed the deadline, and none newly met it. |
+
+**Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to.
 
 **Test.** `tests/server/test_periodic_pauses.py`.

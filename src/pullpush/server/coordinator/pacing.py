@@ -20,8 +20,6 @@ MIN_COST_COUNT_TO_SKIP = 3
 """Skipping cannot be undone, so no single slow round may cause it."""
 PAUSE_WINDOW_SIZE = 1000
 """The number of recent rounds in which a pause must recur to count."""
-MIN_PAUSE_LENGTH_RATIO = 0.8
-"""Of the shorter to the longer of two pauses that count as one that recurs."""
 MAX_SKIPPED_FRACTION = 0.1
 """Of the schedule, in one round. A run that would need more misses `finish_by`, and stays resumable."""
 STRAGGLER_SLOWDOWN = 3
@@ -70,35 +68,11 @@ def measure_round_cost(
     return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
 
 
-def _estimate_recurring_seconds(pauses: Sequence[RoundPause]) -> float:
-    """Returns the third longest pause, or the second longest if the two longest are alike and evenly spaced."""
-    longest, second, third = heapq.nlargest(MIN_COST_COUNT_TO_SKIP, (pause.seconds for pause in pauses))
-    if second <= 2 * third or second < MIN_PAUSE_LENGTH_RATIO * longest:
-        return third
-    first_count, second_count = (count for count, pause in enumerate(pauses, 1) if pause.seconds >= second)
-    total_steps = [0, *itertools.accumulate(pause.step_count for pause in pauses)]
-    has_step_period = (
-        2 * total_steps[first_count - 1] < total_steps[second_count]
-        and total_steps[second_count - 1] < 2 * total_steps[first_count]
-    )
-    # A shorter period soon has its third pause, and one outage can span two adjacent rounds.
-    is_periodic = first_count >= COST_WINDOW_SIZE and (second_count == 2 * first_count or has_step_period)
-    return second if is_periodic else third
-
-
-def _estimate_pause_phase(pauses: Sequence[RoundPause], recurring_seconds: float) -> float:
-    """Returns the steps since the last recurring pause, as a fraction of the shortest interval, up to 1."""
-    total_steps = list(itertools.accumulate(pause.step_count for pause in pauses))
-    pause_steps = [total_steps[index] for index, pause in enumerate(pauses) if pause.seconds >= recurring_seconds / 2]
-    intervals = [end - start for start, end in itertools.pairwise(pause_steps)]
-    return min((total_steps[-1] - pause_steps[-1]) / min(intervals), 1.0) if intervals else 1.0
-
-
 def estimate_periodic_pauses(pauses: Sequence[RoundPause]) -> tuple[float, float]:
     """Returns the longest recurring pause, and the paused seconds per step that the median round does not have."""
     if len(pauses) < MIN_COST_COUNT_TO_SKIP:
         return 0.0, 0.0
-    recurring_seconds = _estimate_recurring_seconds(pauses)
+    recurring_seconds = heapq.nlargest(MIN_COST_COUNT_TO_SKIP, (pause.seconds for pause in pauses))[-1]
     indices = [index for index, pause in enumerate(pauses) if pause.seconds >= recurring_seconds / 2]
     total_steps = list(itertools.accumulate(pause.step_count for pause in pauses))
     pause_steps = [0, *(total_steps[index] for index in indices)]
@@ -106,14 +80,8 @@ def estimate_periodic_pauses(pauses: Sequence[RoundPause]) -> tuple[float, float
     if total_steps[-1] - pause_steps[-1] > 2 * longest_interval:  # The pauses have ceased.
         return 0.0, 0.0
     window = pauses[indices[-COST_WINDOW_SIZE] + 1 :] if len(indices) >= COST_WINDOW_SIZE else pauses
-
-    def compute_mean_seconds(rounds: Sequence[RoundPause]) -> float:
-        total_seconds = sum(min(pause.seconds, recurring_seconds) for pause in rounds)
-        return total_seconds / sum(pause.step_count for pause in rounds)
-
-    mean_seconds = compute_mean_seconds(window)
-    if len(indices) < COST_WINDOW_SIZE:  # The first interval can be partial, as after a change of leader.
-        mean_seconds = min(mean_seconds, compute_mean_seconds(pauses[indices[0] + 1 : indices[-1] + 1]))
+    total_seconds = sum(min(pause.seconds, recurring_seconds) for pause in window)
+    mean_seconds = total_seconds / sum(pause.step_count for pause in window)
     median_seconds = statistics.median_low(pause.seconds / pause.step_count for pause in pauses[-COST_WINDOW_SIZE:])
     return recurring_seconds, max(mean_seconds - median_seconds, 0.0)
 
@@ -144,15 +112,12 @@ def plan_pace(
     pause_seconds, paused_step_seconds = estimate_periodic_pauses(pauses)
     step_seconds += paused_step_seconds
     available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds, 0)
+    # The remaining rounds can have one pause more than their share. A quarter of the time stays for the rounds.
+    available_seconds -= min(pause_seconds, 0.75 * available_seconds)
 
     most_steps = local_steps
     if deadline_seconds is not None:  # A fixed deadline ends a round whatever its steps.
         most_steps = min(max(int(deadline_seconds / step_seconds), min_local_steps), local_steps)
-    due_pause_seconds = pause_seconds * _estimate_pause_phase(pauses, pause_seconds)
-    if remaining_count * (most_steps * step_seconds + overhead_seconds) + due_pause_seconds <= available_seconds:
-        return unchanged
-    # Shorter rounds can have one pause more than their share. A quarter of the time stays for the rounds.
-    available_seconds -= min(pause_seconds, 0.75 * available_seconds)
     fewest_steps = min(STRAGGLER_SLOWDOWN * min_local_steps, most_steps)
     shortest_order = fewest_steps if fewest_steps < most_steps else local_steps
     fitting_steps = int((available_seconds / remaining_count - overhead_seconds) / step_seconds)
