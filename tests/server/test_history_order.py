@@ -143,7 +143,7 @@ def test_workers_send_their_slices_again_after_a_leader_of_another_generation_ma
 
 
 def test_leader_ignores_a_receipt_of_the_open_round_with_another_parent():
-    collector = Mock(_term=Mock(run=Mock(head=RECORDS[4], revoked=frozenset())))
+    collector = Mock(_term=Mock(run=Mock(head=RECORDS[4], revoked=frozenset())), state=Mock(contributions={}))
     receipts = [Mock(header=Mock(round=5, parent_hash=RECORDS[number].commit.model_hash)) for number in (3, 4)]
     Collector._add_report(collector, "aggregator-0", AggregatorReport("incarnation", receipts))
     assert [call.args[1] for call in collector.state.add_receipt.call_args_list] == receipts[1:]
