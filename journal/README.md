@@ -77,6 +77,11 @@ One file per design decision, with the options that were tried and those that fa
 - [LOSS-33: moved replicas replaced rounds although `init` had said that they wait](loss-33-moved-replicas.md)
 - [LOSS-34: a moved run went on from a lagging replica](loss-34-lagging-former-host.md)
 - [LOSS-40: head markers were compared across unordered generations](loss-40-marker-of-another-resume.md)
+- [LOSS-60: one wiped former host let a moved run start again](loss-60-wiped-former-host.md)
+- [LOSS-61: a run that moved back went on from its old directories](loss-61-return-to-former-hosts.md)
+- [LOSS-62: a `resume --round 0` from before a move started the run again](loss-62-resume-before-a-move.md)
+- [LOSS-63: one edit moved two of three replicas beside a lagging third](loss-63-majority-moved-at-once.md)
+- [LOSS-70: `run` committed rounds again from an older data directory](loss-70-outdated-local-data.md)
 - [ACCURACY-1: the outer step oscillated and ruined an honest run](accuracy-1-outer-oscillation.md)
 - [ACCURACY-2: an attack on a small tensor was invisible](accuracy-2-small-tensors.md)
 - [ACCURACY-3: one worker set the spread under coordinate-wise rules](accuracy-3-median-spread.md)
@@ -106,6 +111,10 @@ One file per design decision, with the options that were tried and those that fa
 - [ACCURACY-44: a shrinking first layer passed the filter again](accuracy-44-large-tensor.md)
 - [ACCURACY-45: above 64 workers, the buffers' median was biased downward](accuracy-45-summary-bias.md)
 - [ACCURACY-49: with sorted shards, a short run no longer filtered `shrink`](accuracy-49-early-support.md)
+- [ACCURACY-50: with sorted shards, workers that began to attack during a run kept their weight](accuracy-50-changed-bias.md)
+- [ACCURACY-51: sorted shards in clusters of mixed sizes were filtered](accuracy-51-mixed-clusters.md)
+- [ACCURACY-52: a dominant shard that sent zero updates kept its weight](accuracy-52-zero-updates.md)
+- [ACCURACY-60: BatchNorm's buffers drift over many warm starts](accuracy-60-buffer-drift.md)
 - [WRONG-1: a rate that rises inside a round destroys a BatchNorm network](wrong-1-rising-rate.md)
 - [WRONG-2: a warm start on other inputs is destroyed](wrong-2-warm-start.md)
 - [WRONG-3: a corrected script resumed from the refused script's model](wrong-3-stale-initial-model.md)
@@ -216,6 +225,23 @@ One file per design decision, with the options that were tried and those that fa
 - [WRONG-173: a new run's `wait` exported the previous run's model](wrong-173-bundle-over-running-server.md)
 - [WRONG-174: `pullpush_left_out_workers` was 0 while all servers were down](wrong-174-left-out-metric.md)
 - [WRONG-180: a run's failure was forgotten although one replica never stopped](wrong-180-forgotten-failure.md)
+- [WRONG-200: `workers` took a run for finished after `resume` had given up its final round](wrong-200-final-round-given-up.md)
+- [WRONG-201: one outdated bundle fixed the settings of a new run](wrong-201-outdated-first-leader.md)
+- [WRONG-202: an aggregator's restart failed a healthy run as diverged](wrong-202-recovered-divergence.md)
+- [WRONG-203: a retried upload was refused, although its first copy was committed](wrong-203-retry-after-raised-minimum.md)
+- [WRONG-220: `run` resumed the original of a run that had gone on in a numbered copy](wrong-220-run-continued-in-copy.md)
+- [WRONG-221: `wait` exported a failed local run after an interrupted retry](wrong-221-wait-after-killed-retry.md)
+- [WRONG-222: the operator's reader took old files in an absolute data directory for the head](wrong-222-markers-of-another-directory.md)
+- [WRONG-223: `check` passed without comparing round 0](wrong-223-check-before-round-zero.md)
+- [WRONG-224: `verify` took a pending snapshot for damage beside a restored replica](wrong-224-pending-snapshot-of-restored-replica.md)
+- [WRONG-225: `summary.json` omitted a revocation after the last round](wrong-225-late-revocation-in-summary.md)
+- [WRONG-240: one unscaled batch ruins a BatchNorm model of two workers](wrong-240-outlier-batch.md)
+- [WRONG-241: a restart hid the misfit of a backbone that was then unfrozen](wrong-241-restart-before-unfreezing.md)
+- [WRONG-242: the order of registration decided whether the inputs were centered](wrong-242-centered-inputs.md)
+- [WRONG-243: `convert_sync_batchnorm` inside the loop left layers tied to the worker](wrong-243-converted-in-the-loop.md)
+- [WRONG-244: a parameter group that the loop added had another rate after a restart](wrong-244-added-group.md)
+- [WRONG-245: a sampler that shuffles without torch replayed its order after a restart](wrong-245-sampler-without-torch.md)
+- [WRONG-246: a warm start refits the buffers of the previous night's export](wrong-246-drifted-export.md)
 - [SECURITY-1: a worker could switch its frame budget off](security-1-uncounted-frames.md)
 - [SECURITY-2: a template from an archive admitted a revoked worker](security-2-archived-revocations.md)
 - [SECURITY-3: one slow reader kept 64 rounds in an aggregator's memory](security-3-slow-reader.md)
@@ -234,6 +260,8 @@ One file per design decision, with the options that were tried and those that fa
 - [SECURITY-16: a link or a saved version as a template readmitted a revoked worker](security-16-linked-template.md)
 - [SECURITY-20: a run that was restored from its archive readmitted a revoked worker](security-20-restored-archive.md)
 - [SECURITY-25: a reset etcd cluster lacked the revocations](security-25-revocation-after-reset.md)
+- [SECURITY-35: dropping a host after an incomplete `init` readmitted the revoked machine](security-35-shift-after-incomplete-init.md)
+- [SECURITY-36: a template readmitted a worker that another operator machine had revoked](security-36-revocation-from-second-machine.md)
 - [HANG-1: a damaged kernel cache stopped every start](hang-1-kernel-cache.md)
 - [HANG-2: a name without an answer stalled healthy sites](hang-2-unanswered-lookups.md)
 - [HANG-3: a mistyped host name crashed running servers](hang-3-malformed-host.md)
@@ -338,6 +366,10 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-191: workers followed the leader of a replaced etcd cluster](hang-191-epoch-after-reset.md)
 - [HANG-192: a killed worker's late upload displaced its successor's slice](hang-192-late-duplicate.md)
 - [HANG-193: a leader that the workers could not reach never yielded](hang-193-unreachable-leader.md)
+- [HANG-220: `stop` left the servers running after an edit if the reference file was missing](hang-220-stop-without-reference-file.md)
+- [HANG-221: `workers` outlived a failed run whose servers were stopped](hang-221-workers-after-failed-run.md)
+- [HANG-240: a scaler that was created during the run collapsed for good](hang-240-late-scaler.md)
+- [HANG-241: a loop that skips `scheduler.step()` when the scale changes was refused mid-run](hang-241-rare-missing-calls.md)
 - [OTHER-1: every worker uploaded again at a change of leader](other-1-failover-uploads.md)
 - [OTHER-2: NaN stays in the optimizer of a late worker](other-2-late-divergence.md)
 - [OTHER-3: refusals were not recorded, and the demo restarted a revoked worker](other-3-unrecorded-refusals.md)
@@ -355,6 +387,7 @@ One file per design decision, with the options that were tried and those that fa
 - [OTHER-28: a coordinator logged a traceback for a reset handshake](other-28-abandoned-handshake.md)
 - [OTHER-45: concurrent `archive` commands exited with 2](other-45-concurrent-archive.md)
 - [OTHER-50: pruning during a run raised a bare KeyError](other-50-pruning.md)
+- [OTHER-60: a truncated sketch seed was accepted](other-60-truncated-sketch-seed.md)
 - [TEST-1: the test suite could run forever](test-1-suite-hangs.md)
 - [TEST-2: the fault harness avoided bugs](test-2-harness-gaps.md)
 - [TEST-3: tests were changed after a failure, with no second reader](test-3-changed-tests.md)
@@ -362,6 +395,7 @@ One file per design decision, with the options that were tried and those that fa
 - [TEST-5: platforms that were never run](test-5-untested-platforms.md)
 - [TEST-6: a test's injected damage did not always reach etcd](test-6-invisible-damage.md)
 - [TEST-7: two fault tests expected exactly three contributions](test-7-delivered-before-kill.md)
+- [TEST-8: a test counted the connections of an aggregator that had no slice](test-8-late-aggregator.md)
 - [The open accuracy bugs](accuracy-open.md)
 - [A replica that was slow once stayed slow](hang-slow-replica-flooded.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)

@@ -7,4 +7,4 @@
 
 **Other releases of torch.** tests/pytorch passes on 2.14.1. Releases 2.4 to 2.8 showed [HANG-140](hang-140-older-torch.md).
 
-**Open.** No GPU, etcd after 3.4, systemd or Slurm was available, so none was run.
+**Open.** No GPU, etcd after 3.5, systemd or Slurm was available, so none was run.
