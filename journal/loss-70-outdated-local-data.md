@@ -12,4 +12,9 @@ and that disk is not mounted. The same command resumed after round 2 and committ
 **Cost.** One small fsynced write per round in the launcher, which no commit waits for, so the position can lag by a round. A backup of a running launcher's directory can have a later position than rounds:
 it then needs `export --round`, or `head_position` set to null.
 
-**Test.** `test_older_data_directory_is_neither_resumed_nor_read_as_the_head`.
+**A gap in the first fix.** It compared generations only if the directory had fewer rounds. The tester of the launcher mounted a disk again after `resume` had given up its 40 rounds,
+and `run` continued that history in place of the 13 rounds of the newer one. The launcher now compares the generation first, as readers do.
+
+**Leads that were not followed.** After that `resume`, the live `run` stopped making progress in two of three tries. By reading, a launch between a `resume` and the next commit is refused until `head_position` is null.
+
+**Tests.** `test_older_data_directory_is_neither_resumed_nor_read_as_the_head` and `test_longer_history_that_precedes_a_resume_is_not_resumed`.

@@ -53,3 +53,11 @@ def test_run_that_went_on_in_a_numbered_copy_is_not_resumed_in_the_original(tmp_
     train_until(tmp_path, 4, "--output-directory", copy)
     assert f"{directory.name}-2 is a copy" in train_until(tmp_path, 8)
     assert "after round 2" in train_until(tmp_path, 8, "--output-directory", directory, expected_code=0)
+
+
+def test_longer_history_that_precedes_a_resume_is_not_resumed(tmp_path):
+    """LOSS-70: a disk returns after `resume` gave up its rounds and a round of the next generation committed."""
+    train_until(tmp_path, 3)
+    (path,) = tmp_path.glob("runs/*/launch.json")
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"head_position": [1, 2]}))
+    assert "has committed round 2" in train_until(tmp_path, 8)

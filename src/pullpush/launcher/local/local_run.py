@@ -272,14 +272,16 @@ def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:
             f"that directory to resume the run; {_NEW_RUN_ADVICE}"
         )
     generation, committed_round = record.head_position or (0, -1)
-    if (last_round := find_last_stored_round(config)) < committed_round:
-        stored_record = _find_stored_record(config)
-        if not (stored_record and stored_record.generation > generation):  # `pullpush resume` gave them up.
-            raise ConfigError(
-                f"this run has committed round {committed_round}, but {directory} ends at round {last_round}; mount or "
-                "restore the newer directory or, to give up the later rounds, set head_position to null in "
-                f"{config.resolve_path(LAUNCH_FILE_NAME)}"
-            )
+    stored_record = _find_stored_record(config)
+    stored_generation = stored_record.generation if stored_record else generation  # `pullpush resume` raises it.
+    last_round = find_last_stored_round(config)
+    if (stored_generation, last_round) < (generation, committed_round):
+        history = " of the history before `pullpush resume`" if stored_generation < generation else ""
+        raise ConfigError(
+            f"this run has committed round {committed_round}, but {directory} ends at round {last_round}{history}; "
+            "mount or restore the newer directory or, to give up the later rounds, set head_position to null in "
+            f"{config.resolve_path(LAUNCH_FILE_NAME)}"
+        )
 
 
 def _find_stored_record(config: Config) -> Record | None:
