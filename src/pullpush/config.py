@@ -52,6 +52,9 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     quorum: Count | None = None
     deadline_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     finish_by: Annotated[datetime, Meta(tz=True)] | None = None
+    pause_seconds: Annotated[float, Meta(ge=0, le=1e7)] | None = None
+    seed: Annotated[int, Meta(ge=0, le=2**32 - 1)] | None = None
+    batch_norm_start: Literal["keep", "reset"] | None = None
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"

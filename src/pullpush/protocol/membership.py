@@ -8,7 +8,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from pullpush.config import Config, WorkerGroup
+from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
+from pullpush.protocol.roster import Roster
 
 
 class Pacing(Struct, frozen=True, omit_defaults=True):
@@ -17,6 +18,13 @@ class Pacing(Struct, frozen=True, omit_defaults=True):
     finish_by: datetime | None = None
     deadline_seconds: float | None = None
     min_local_steps: int | None = None
+    pause_seconds: float | None = None
+
+    @classmethod
+    def from_settings(cls, run: RunSettings) -> "Pacing":
+        """Returns the pacing of a `[run]` table."""
+        finish_by = run.finish_by and run.finish_by.astimezone(UTC)
+        return cls(finish_by, run.deadline_seconds, run.min_local_steps, run.pause_seconds)
 
 
 class FileVersion(NamedTuple):
@@ -45,6 +53,12 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Earlier releases stored none."""
     file_version: FileVersion | None = None
     """That of the newest cluster files that the run has adopted. Older files change nothing."""
+    version: int = 0
+    """Grows by one with each committed change. It is 0 in the records of releases up to 0.2.3."""
+    servers: tuple[ServerSpec, ...] = ()
+    """Every server with its address. Releases up to 0.2.3 stored none."""
+    roster: Roster | None = None
+    """Releases up to 0.2.3 stored none."""
 
     @classmethod
     def from_config(cls, config: Config) -> "Membership":
@@ -58,7 +72,7 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
             replicas=tuple(sorted(replica.name for replica in config.get_servers("replica"))),
             revoked_workers=tuple(sorted(config.revoked_workers)),
             has_default_quorum=run.quorum is None,
-            pacing=Pacing(run.finish_by and run.finish_by.astimezone(UTC), run.deadline_seconds, run.min_local_steps),
+            pacing=Pacing.from_settings(run),
         )
 
     @property

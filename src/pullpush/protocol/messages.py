@@ -10,7 +10,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
@@ -96,6 +96,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """The pauses between the steps, which `train_seconds` leaves out."""
     schedule_digest: Annotated[str, Meta(max_length=16)] = ""
     """Equal on workers with the same learning-rate schedule; empty if it is not to be compared."""
+    clipped_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
+    """The steps of this round whose gradient the worker clipped as an outlier."""
 
     @property
     def loop_seconds(self) -> float:
@@ -227,6 +229,14 @@ class AdoptedMembership(Struct, frozen=True):
     """Leader to replica: the open round's membership, which is in no record yet. Replicas keep it in memory."""
 
     sequence: int
+    membership: Membership
+
+
+class MembershipChange(Struct, frozen=True):
+    """Operator to leader: a compare-and-swap of the membership."""
+
+    expected_version: int
+    """The `Membership.version` from which `membership` was derived."""
     membership: Membership
 
 

@@ -32,6 +32,8 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Release 0.1.0 stored neither of these fields, so their defaults must never change.
     outer_optimizer: str = "nesterov"
     channels: tuple[str, ...] = ("buffers",)
+    seed: int = 0
+    """Decides the order and the augmentation of every worker's batches. Releases up to 0.2.3 stored none."""
 
     def __post_init__(self) -> None:
         # msgspec omits a value only if it is the default object itself, and not if it is merely equal.
@@ -134,6 +136,10 @@ class SealedContribution(Struct, frozen=True, array_like=True):
     """The part of its nominal weight that the rule left it, from 0 (filtered) to 1."""
     nonce: str = ""
     """Tells the worker which of its contributions this was."""
+    lowest_trust: float | None = None
+    """The lowest such part in any tensor. Releases up to 0.2.3 stored none."""
+    clipped_step_count: int = 0
+    """The worker's claim of how many of its steps it clipped as outliers."""
 
 
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
