@@ -6,7 +6,7 @@ import math
 import re
 import tomllib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import datetime
 from functools import cached_property
 from os import PathLike
@@ -23,6 +23,8 @@ from pullpush.files import write_durably
 
 CLUSTER_FILE_NAME = "cluster.toml"
 MAX_WORKER_COUNT = 4096
+LOOPBACK_HOST = "127.0.0.1"
+"""As a `[[workers]]` host it names no machine, so each of its workers is a host of its own."""
 
 Role = Literal["coordinator", "aggregator", "replica", "etcd"]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?\Z")]
@@ -31,7 +33,7 @@ Count = Annotated[int, Meta(ge=1)]
 
 _HOST_NAME_PATTERN = re.compile(r"(?=.{1,254}\Z)\w[\w-]{0,62}(\.[\w-]{1,63})*\.?", re.ASCII)
 _IP_ADDRESS_PATTERN = re.compile(r"[\d.]+|[\da-f]*:[\da-f:.]*", re.ASCII | re.IGNORECASE)
-_WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]*", re.ASCII)  # It names a bundle's directory.
+_WORKER_HOST_PATTERN = re.compile(r"[\w:][\w.:-]{0,199}", re.ASCII)  # It is part of file names.
 _FIRST_RELEASE_KEY = "freeze_batch_norm_at"
 _COPIED_KEYS = {"rule", "byzantine_fraction", "pull", "push", "upload_bits", "download_bits", "batch_norm"}
 _FORMAT_KEY = "format_version"
@@ -55,6 +57,7 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     pause_seconds: Annotated[float, Meta(ge=0, le=1e7)] | None = None
     seed: Annotated[int, Meta(ge=0, le=2**32 - 1)] | None = None
     batch_norm_start: Literal["keep", "reset"] | None = None
+    takeover_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"
@@ -85,6 +88,20 @@ class WorkerGroup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True,
     shard_sizes: tuple[Annotated[float, Meta(ge=1e-15, le=1e15)], ...] | None = None
 
 
+class SpareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A `[[spares]]` entry: a host that may take over `count` worker indices of `site`, or of any site without one."""
+
+    host: str
+    site: Name | None = None
+    count: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 1
+
+
+class RevokedHost(Struct, frozen=True, forbid_unknown_fields=True):
+    """A `[[revoked]]` entry: a host that gets no certificate, and that no server admits."""
+
+    host: str
+
+
 class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The document as written."""
 
@@ -92,29 +109,32 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     algorithm: AlgorithmSettings = AlgorithmSettings()
     servers: tuple[ServerSpec, ...]
     workers: tuple[WorkerGroup, ...]
+    spares: tuple[SpareSpec, ...] = ()
+    revoked: tuple[RevokedHost, ...] = ()
 
     def save(self, path: Path) -> None:
         """Writes the document as TOML, atomically because running servers reread the file."""
         document = {_FORMAT_KEY: _FORMAT_VERSION} | msgspec.to_builtins(self, builtin_types=[datetime])
         document["run"] = {key: value for key, value in document["run"].items() if value is not None}
         # Written as [[tables]], never inline, so that a user can append more.
-        entries = [
-            f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in ("servers", "workers") for entry in document.pop(key)
-        ]
+        keys = "servers", "workers", "spares", "revoked"
+        entries = [f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in keys for entry in document.pop(key)]
         write_durably(path, [text.encode() for text in (tomli_w.dumps(document), *entries)])
 
 
 class Config:
     """A validated cluster file, with its defaults resolved. Raises ConfigError, naming the file and the field."""
 
-    def __init__(self, document: ClusterFile, path: Path) -> None:
+    def __init__(self, document: ClusterFile, path: Path, drained_count: int = 0) -> None:
         self.document = document
         self.path = path.absolute()
         self.run = document.run
         self.algorithm = document.algorithm
         self.servers = {server.name: server for server in document.servers}
         self.worker_count = sum(group.count for group in document.workers)
+        self.undrained_count = self.worker_count - drained_count
         self.revoked_workers = frozenset(self.run.revoked_workers or ())
+        self.revoked_hosts = frozenset(entry.host for entry in document.revoked)
         if problem := self._find_run_problem() or self._find_worker_problem() or self._find_server_problem():
             raise ConfigError(f"{path}: {problem}")
 
@@ -141,6 +161,12 @@ class Config:
         return [group.site for group in self.document.workers for _ in range(group.count)]
 
     @cached_property
+    def worker_hosts(self) -> list[str]:
+        """The host that the file lists for each worker index. Certificates and revocations use these names."""
+        hosts = (group.host for group in self.document.workers for _ in range(group.count))
+        return [get_worker_name(index) if host == LOOPBACK_HOST else host for index, host in enumerate(hosts)]
+
+    @cached_property
     def shard_sizes(self) -> list[float]:
         """The relative weight of each worker index."""
         return [size for group in self.document.workers for size in group.shard_sizes or [1.0] * group.count]
@@ -148,17 +174,12 @@ class Config:
     @property
     def byzantine_count(self) -> int:
         """f, the number of Byzantine workers to tolerate."""
-        return self.algorithm.get_byzantine_count(self.worker_count)
+        return self.algorithm.get_byzantine_count(self.undrained_count)
 
     @cached_property
     def quorum(self) -> int:
-        """Q. By default it is still reached with the largest site lost and 2f more workers filtered."""
-        if self.run.quorum is not None:
-            return self.run.quorum
-        site_sizes = Counter(self.worker_sites).values()
-        lost_site_size = max(site_sizes) if len(site_sizes) > 2 else 0
-        reachable_count = self.worker_count - 2 * self.byzantine_count - lost_site_size
-        return max(min(math.ceil(2 * self.worker_count / 3), reachable_count), math.ceil(0.4 * self.worker_count))
+        """Q."""
+        return self.run.quorum or compute_default_quorum(self.worker_sites, self.algorithm)
 
     @property
     def min_local_steps(self) -> int:
@@ -219,14 +240,31 @@ class Config:
         return None
 
     def _find_worker_problem(self) -> str | None:
-        groups = self.document.workers
+        groups, spares = self.document.workers, self.document.spares
+        entries: dict[str, Sequence[WorkerGroup | SpareSpec | RevokedHost]]
+        entries = {"workers": groups, "spares": spares, "revoked": self.document.revoked}
+        for key, table in entries.items():
+            for index, entry in enumerate(table):
+                if not _WORKER_HOST_PATTERN.fullmatch(entry.host):
+                    problem = "is not a host name or an IP address of up to 200 characters"
+                    return f"{key}[{index}].host = {entry.host!r} {problem}"
         for index, group in enumerate(groups):
-            if not _WORKER_HOST_PATTERN.fullmatch(group.host):
-                return f"workers[{index}].host = {group.host!r} is not a host name or an IP address"
             if (group.shard_sizes is None) != (groups[0].shard_sizes is None):
                 return f"workers[{index}].shard_sizes: give shard_sizes for every group or for none"
             if group.shard_sizes is not None and len(group.shard_sizes) != group.count:
                 return f"workers[{index}].shard_sizes has {len(group.shard_sizes)} values, but count = {group.count}"
+        hosts = {group.host for group in groups}
+        listed_hosts = (group.host for group in groups for _ in range(group.count))
+        local_names = {get_worker_name(index) for index, host in enumerate(listed_hosts) if host == LOOPBACK_HOST}
+        if shared_names := hosts & local_names:
+            return f'workers: the host "{min(shared_names)}" has the name of a worker on {LOOPBACK_HOST}; rename it'
+        hosts |= local_names
+        for index, spare in enumerate(spares):
+            if spare.host in hosts:
+                return f'spares[{index}].host = "{spare.host}" is already a worker host or a spare; list it once'
+            if spare.site and spare.site not in self.worker_sites:
+                return f'spares[{index}].site = "{spare.site}" has no workers to take over'
+            hosts.add(spare.host)
         return None
 
     def _find_server_problem(self) -> str | None:
@@ -250,6 +288,20 @@ class Config:
             if count > 1:
                 return f'servers: {count} servers have the {field} "{value}"; each needs its own'
         return None
+
+
+def get_worker_name(index: int) -> str:
+    """Returns the name of a worker's process."""
+    return f"worker-{index}"
+
+
+def compute_default_quorum(worker_sites: Iterable[str], algorithm: AlgorithmSettings) -> int:
+    """Returns a Q that these workers still reach with their largest site lost and 2f more of them filtered."""
+    site_sizes = Counter(worker_sites).values()
+    worker_count = sum(site_sizes)
+    lost_site_size = max(site_sizes) if len(site_sizes) > 2 else 0
+    reachable_count = worker_count - 2 * algorithm.get_byzantine_count(worker_count) - lost_site_size
+    return max(min(math.ceil(2 * worker_count / 3), reachable_count), math.ceil(0.4 * worker_count))
 
 
 def _is_valid_host(host: str) -> bool:
@@ -298,6 +350,7 @@ def _explain_validation_error(message: str) -> str:
     message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
         tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
+        tables |= {"spares": SpareSpec, "revoked": RevokedHost}
         fields = tables.get(unknown[2], ClusterFile).__struct_fields__
         return f"{message}; {_suggest_choice(unknown[1], fields)}"
     if invalid := re.search(r"Invalid enum value '?(.*?)'? - at `.*\.(\w+)`", message):

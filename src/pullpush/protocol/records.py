@@ -14,6 +14,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
+from pullpush.protocol.roster import Revocation
 
 FORMAT_VERSION = 1
 
@@ -158,6 +159,9 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     earlier_nonces: dict[int, str] = {}
     """For each worker that is not in `sealed`, the nonce of its newest contribution in an earlier round."""
     revoked: tuple[int, ...] = ()
+    """The indices whose host is revoked. An index leaves them when another host takes it over."""
+    revocations: tuple[Revocation, ...] = ()
+    """Releases up to 0.2.3 stored none, and revoked indices; see `get_revocations`."""
     next_deadline_seconds: float | None = None
     manifest: Manifest | None = None
     """Present in round 0."""
@@ -167,6 +171,10 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Present if this round changes the replicas. It is then stored on a majority of these too."""
     generation: int = 0
     """That of the operator's newest `Resumption` before this round, or 0."""
+
+    def get_revocations(self) -> frozenset[Revocation]:
+        """Returns every revocation up to this round."""
+        return frozenset(self.revocations or self.revoked)
 
     @property
     def position(self) -> tuple[int, int]:

@@ -1,28 +1,135 @@
 """Which host may use which worker index. The host is the security principal, and an index never shifts."""
 
-from typing import Literal
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from functools import cached_property
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-HostRole = Literal["worker", "spare", "auditor"]
+from pullpush.config import Config
+
+DEFAULT_TAKEOVER_SECONDS = 60.0
+
+Revocation = str | int
+"""A host's name. Releases up to 0.2.3 stored a worker index, which is revoked for as long as its first host has it."""
 
 
-class RosterHost(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A machine that is not a server. Under `run` and `demo`, each worker process is one."""
+class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A host that starts with no index. Only one with the role `spare` takes any over."""
 
-    name: str
-    site: str
-    role: HostRole = "worker"
-    indices: tuple[int, ...] = ()
-    """The worker indices that its certificate may use. A spare has none until it takes some over."""
+    host: str
+    site: str | None = None
+    """The site whose shards it can read, or None for all."""
+    count: int = 1
+    used_count: int = 0
+    """It takes over another index only while this is below `count`."""
+    role: Literal["spare", "auditor"] = "spare"
 
 
-class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class Handover(NamedTuple):
+    """A change of one index's host, by the operator's edit or by a takeover."""
+
+    worker: int
+    former_host: str
+    host: str
+
+
+class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     """The workers' part of a `Membership`."""
 
-    hosts: tuple[RosterHost, ...]
+    listed_hosts: tuple[str, ...]
+    """By index: the host in the operator's file. The next edit is compared with these."""
+    handovers: tuple[Handover, ...] = ()
+    """Every one since round 0, oldest first."""
+    spares: tuple[Spare, ...] = ()
     revoked_hosts: tuple[str, ...] = ()
     drained_indices: tuple[int, ...] = ()
-    """Those that the operator has taken out of use. They do not count toward the default quorum."""
+    """Those that the operator has taken out of use. No host may use them."""
     pending_indices: tuple[int, ...] = ()
     """Those that were added after round 0. Each counts toward the default quorum once it has contributed."""
+    takeover_seconds: float = DEFAULT_TAKEOVER_SECONDS
+
+    @classmethod
+    def from_config(cls, config: Config) -> "Roster":
+        """Returns the roster of a run that starts from this cluster file."""
+        return cls(
+            listed_hosts=tuple(config.worker_hosts),
+            spares=tuple(Spare(host=spec.host, site=spec.site, count=spec.count) for spec in config.document.spares),
+            revoked_hosts=tuple(sorted(config.revoked_hosts)),
+            takeover_seconds=config.run.takeover_seconds or DEFAULT_TAKEOVER_SECONDS,
+        )
+
+    @cached_property
+    def hosts(self) -> tuple[str, ...]:
+        """By index: the only host that may use it."""
+        hosts = {handover.worker: handover.host for handover in self.handovers}
+        return tuple(hosts.get(index, host) for index, host in enumerate(self.listed_hosts))
+
+    @cached_property
+    def first_hosts(self) -> tuple[str, ...]:
+        """By index: its host before any handover. A certificate that names only an index belongs to that host."""
+        hosts = {handover.worker: handover.former_host for handover in reversed(self.handovers)}
+        return tuple(hosts.get(index, host) for index, host in enumerate(self.listed_hosts))
+
+    @cached_property
+    def host_indices(self) -> dict[str, list[int]]:
+        """The indices of each host that has any."""
+        return self.group_by_host(range(len(self.hosts)))
+
+    @property
+    def counted_indices(self) -> set[int]:
+        """The indices in use, which the default quorum follows. Absent and revoked workers are among them."""
+        return set(range(len(self.hosts))).difference(self.drained_indices, self.pending_indices)
+
+    def group_by_host(self, indices: Iterable[int]) -> dict[str, list[int]]:
+        """Returns `indices` by their host, in ascending order."""
+        groups = defaultdict(list)
+        for index in sorted(indices):
+            groups[self.hosts[index]].append(index)
+        return dict(groups)
+
+    def has_host(self, host: str) -> bool:
+        """Returns whether `host` is or was part of the run."""
+        former_hosts = [handover.former_host for handover in self.handovers]
+        return host in (*self.listed_hosts, *self.hosts, *former_hosts, *(spare.host for spare in self.spares))
+
+    def find_revoked_indices(self, revocations: Collection[Revocation] = ()) -> frozenset[int]:
+        """Returns the indices whose current host is revoked, by `revoked_hosts` or by `revocations`."""
+        revoked = {*self.revoked_hosts, *revocations}
+        return frozenset(
+            index
+            for index, host in enumerate(self.hosts)
+            if host in revoked or (index in revoked and host == self.first_hosts[index])
+        )
+
+    def find_revoked_hosts(self, revocations: Collection[Revocation]) -> set[str]:
+        """Returns `revoked_hosts` and the hosts that `revocations` name, by name or by an index."""
+        indexed_hosts = (host for index, host in enumerate(self.first_hosts) if index in revocations)
+        return {*self.revoked_hosts, *indexed_hosts, *select_hosts(revocations)}
+
+    def find_refusal(self, host: str, index: int, revoked_indices: Collection[int]) -> tuple[str, str] | None:
+        """Returns the reason and the detail if `host` may not use `index`. Only `revoked` is a final refusal."""
+        if host in self.revoked_hosts:
+            return "revoked", f"the operator revoked worker {index} with its host {host}"
+        if index >= len(self.hosts):
+            return "unknown-worker", f"the run has {len(self.hosts)} workers, and no worker {index}"
+        if host != self.hosts[index]:
+            if any(handover[:2] == (index, host) for handover in self.handovers):
+                return "revoked", f"worker {index} has moved from host {host} to host {self.hosts[index]}"
+            return "unknown-worker", f"worker {index} belongs to host {self.hosts[index]}, not to host {host}"
+        if index in self.drained_indices:
+            return "revoked", f"the operator drained worker {index}"
+        if index in revoked_indices:
+            return "revoked", f"the operator revoked worker {index} with its host {host}"
+        return None
+
+
+def select_hosts(revocations: Iterable[Revocation]) -> set[str]:
+    """Returns the revocations that are names of hosts."""
+    return {revocation for revocation in revocations if isinstance(revocation, str)}
+
+
+def sort_revocations(revocations: Iterable[Revocation]) -> tuple[Revocation, ...]:
+    """Returns `revocations` in the order in which they are stored: indices first."""
+    return tuple(sorted(revocations, key=lambda revocation: (isinstance(revocation, str), revocation)))
