@@ -35,3 +35,7 @@ Attacks on a small tensor change by at most 0.1 points on three seeds. `test_ske
 
 - In a small tensor, the first 20 rounds are unchanged. With the wider limit from round 1 on, a weak attack cost 2.8 points and not 1.9 (ACCURACY-2).
 - A worker with a real bias in one tensor loses weight there on purpose. Recording that needs a new field and protocol version, since replicas compare decoded records, and an older one would drop the field.
+
+**Closed in release 0.3.0.** A record now has each contribution's `lowest_trust`: its trust times its lowest factor in any tensor, from the clip and the filter of single tensors.
+A weight per tensor would add 161 numbers per worker and round for a ResNet-50. `log`, `status` and the report show it, as a figure and not as a warning: no loss of accuracy has been measured against it.
+`test_record_shows_weight_that_is_lost_in_one_tensor` now compares the recorded value with the lowest real weight of all 20 workers.

@@ -13,3 +13,23 @@ so no two hosts' clocks are compared.
 
 **Test.** `test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs` in `tests/server/test_run_failure.py`.
 Its case with lost files is expected to fail.
+
+## Release 0.3.0: stored like a commit
+
+The first fix guessed, from two clocks, whether all replicas had stopped, because that stop was the only way to clear a failure. A reboot of all hosts therefore cleared one too, with nobody's order.
+
+**Fix.** The leader writes the failure to the commit log, under its epoch, and then to the disks of a majority. A new leader takes the newest copy in either, and stores it again before it announces it.
+`pullpush retry` stores the same entry as cleared, and ends the leader's term. Aggregators drop the slices of a failed round, since the next term would otherwise sum them and fail again.
+
+| Option for the retry | Verdict |
+|---|---|
+| Delete the entry | An old disk or a paused replica would bring the failure back. Entries are ordered by a retry count and a cleared flag instead. |
+| `resume --round` at the head | It needs no code, since a failure belongs to a generation. But it is the one command that can give up rounds, and should not become a habit. |
+| An option of `server` | A service manager would repeat it at each restart. |
+| A command of its own | Chosen. A repeated `demo` or `run` calls it, as the manual has always promised a retry there. |
+
+**Cost.** One read of the log per term, and per pass of a replica that is not ready. A majority of full disks now pauses the run instead of failing it, as for a commit.
+The clock comparison, `ready_seconds` and the copy in the launcher's unlinked file are gone. A file of release 0.2.3 counts as an uncleared failure.
+
+**Tests.** `tests/server/test_run_failure.py`. The expected failure sent its failure straight to two replicas, which no leader does now. Its replacement lets a run diverge while the third replica is down, and deletes the same files.
+The test of WRONG-130, that a stop of all replicas ends a failure, is replaced by one in which old disks must not undo a retry.

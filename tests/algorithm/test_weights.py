@@ -317,8 +317,8 @@ def test_persistent_shift_of_a_small_tensor_loses_its_weight_in_that_tensor(tens
     np.testing.assert_allclose(weights.mean(axis=0), 1, atol=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OTHER-21: a record has one weight for all tensors")
 def test_record_shows_weight_that_is_lost_in_one_tensor():
+    """OTHER-21"""
     fleet = Fleet(20)
     for _ in range(40):
         tensor_sketches = fleet.generator.standard_normal((20, 161, TENSOR_SKETCH_SIZE), np.float32)
@@ -327,7 +327,9 @@ def test_record_shows_weight_that_is_lost_in_one_tensor():
         result = fleet.compute_weights(
             fleet.draw_sketches(), tensor_sketches=tensor_sketches, squared_norms=squared_norms
         )
-    assert 20 * result.weights[0, -1] > 0.5 or result.weight_fractions[0] < 1
+    assert result.lowest_weight_fractions[0] < 0.5 < result.weight_fractions[0]
+    lowest_weights = result.weights.min(axis=1) * result.weight_fractions.sum()
+    np.testing.assert_allclose(result.lowest_weight_fractions, lowest_weights, rtol=0.01)
 
 
 def test_tensor_that_more_than_f_workers_train_keeps_its_weight():

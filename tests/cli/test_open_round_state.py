@@ -47,16 +47,3 @@ def test_emptied_replica_beside_one_that_missed_the_state_keeps_it(cluster, chan
     cluster.processes["replica-2"].send_signal(signal.SIGCONT)
     cluster.processes["replica-1"].start()
     assert getattr(wait_for_status(cluster, "replica-1", bool), field) == expected
-
-
-def test_failure_that_ended_with_a_stop_of_all_replicas_does_not_return_at_a_later_restart(cluster):
-    """WRONG-130."""
-    names = [spec.name for spec in cluster.config.get_servers("replica")]
-    fail_run(cluster)
-    kill_roles(cluster, "coordinator", "replica")
-    for name in names:
-        cluster.processes[name].start()
-    assert not any(wait_for_status(cluster, name, bool).failure for name in names)
-    cluster.processes["replica-0"].kill()
-    cluster.processes["replica-1"].start()
-    assert wait_for_status(cluster, "replica-1", bool).failure is None

@@ -5,6 +5,9 @@ import html.parser
 import pytest
 from msgspec.structs import replace
 
+from pullpush.cli.inspect_commands import _format_record
+from pullpush.inspection.overview import Overview
+from pullpush.inspection.overview_text import format_overview
 from pullpush.inspection.report import render_report
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LeftOutWorker, RunStatistics, describe_left_out_workers
@@ -23,7 +26,7 @@ def create_statistics(rounds, sites, refusals=None, timings=()):
             commit=Commit(round=number, attempt="", parent_hash="", model_hash=str(number)),
             config_hash="",
             committed_at=10.0 * number,
-            contributors=tuple(worker for worker, (_, trust) in sealed.items() if trust),
+            contributors=tuple(worker for worker, (_, trust, *_) in sealed.items() if trust),
             sealed=tuple(SealedContribution(worker, 5, *values) for worker, values in sealed.items()),
             refusals=refusals or {},
             manifest=None if number else Manifest(run_id=MARKUP, settings={"run.rounds": 99}, **options),
@@ -195,3 +198,13 @@ def test_site_that_is_added_late_and_never_delivers_degrades_the_run(last_worker
         membership = Membership(site_runs=site_runs, quorum=1, replicas=("replica-0",))
         statistics.records[index] = replace(record, membership=membership, revoked=revoked if index == 6 else ())
     assert any("site b was absent" in message for message in summarize_statistics(statistics)[field])
+
+
+def test_weight_that_is_lost_in_one_tensor_reaches_the_log_the_status_and_the_report(tmp_path):
+    """OTHER-21. Worker 2 has a record of release 0.2.3."""
+    statistics = create_statistics([{0: (1, 1, "", 1), 1: (1, 1, "", 0.125), 2: (1, 0.4)}] * 2, list("aab"))
+    assert describe_record(statistics.rounds[0])["down_weighted_in_a_tensor"] == {1: 0.125}
+    assert _format_record(statistics.rounds[0]).endswith("under half weight: #2; under half weight in a tensor: #1")
+    overview = Overview(state="archived", reason="", low_tensor_trusts=statistics.find_low_tensor_trusts())
+    assert format_overview(overview).endswith("lowest tensor: #1 12%")
+    assert "<td>12.5%" in render_report(statistics, RunFiles(tmp_path, tmp_path / "cluster.toml"))

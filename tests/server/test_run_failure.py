@@ -1,9 +1,7 @@
-"""A run's failure outlives any one server, and ends when all of them stop."""
+"""A run's failure is stored like a commit, and only the operator clears it."""
 
-import asyncio
 import contextlib
 import shutil
-import signal
 import time
 from datetime import UTC, datetime
 
@@ -15,10 +13,6 @@ from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import OverdueError, RunFailedError, UnavailableError
 from pullpush.inspection.outcome import check_run_outcome
-from pullpush.protocol import routes
-from pullpush.protocol.messages import RunFailure
-from pullpush.transport.client import Transport
-from pullpush.transport.credentials import Identity
 from tests.cli.commands import run_pullpush, wait_until
 
 TENSORS = {"weight": np.zeros(512, np.float32)}
@@ -65,9 +59,75 @@ def test_failure_survives_a_restart_of_each_server_in_turn(tmp_path):
         with pytest.raises(RunFailedError, match="round 1: training diverged"):
             train_rounds(cluster, 1.0)
 
+
+@pytest.mark.parametrize("use_etcd", [False, True])
+def test_failure_survives_a_stop_of_all_servers_and_the_loss_of_the_commit_log(tmp_path, use_etcd):
+    """WRONG-180"""
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=2, local_steps=10), use_etcd=use_etcd) as cluster,
+        pullpush.Client(cluster.config.path) as client,
+    ):
+        with pytest.raises(RunFailedError, match="training diverged"):
+            train_rounds(cluster, np.nan)
         cluster.stop()
+        log_paths = [*(tmp_path / "data").glob("etcd-*"), *(tmp_path / "data").glob("*.sqlite*")]
+        assert log_paths
+        for path in log_paths:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
         cluster.start()
+        assert wait_for_leader_status(client).state == "failed"
+        assert "pullpush retry" in run_pullpush("status", tmp_path).stdout
+        assert "is cleared" in run_pullpush("retry", tmp_path).stdout
         train_rounds(cluster, 1.0)
+        assert client.get_head().commit.is_final
+        assert client.get_head().sealed[0].lowest_trust == 1
+        assert "no failure" in run_pullpush("retry", tmp_path).stdout
+
+
+def test_retry_supersedes_the_failure_on_old_disks_and_a_second_failure_supersedes_the_retry(tmp_path):
+    def restart_with_files(content):
+        cluster.stop()
+        for path in paths[:2]:
+            path.write_bytes(content)
+        cluster.start()
+
+    def read_shared_content():
+        wait_until(lambda: len({path.exists() and path.read_bytes() for path in paths}) == 1)
+        return paths[0].read_bytes()
+
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=2, local_steps=10)) as cluster,
+        pullpush.Client(cluster.config.path) as client,
+    ):
+        paths = [cluster.config.get_data_directory(f"replica-{index}") / "failure" for index in range(3)]
+        with pytest.raises(RunFailedError):
+            train_rounds(cluster, np.nan)
+        failed_content = read_shared_content()
+        assert client.retry()
+        cleared_content = read_shared_content()
+        restart_with_files(failed_content)
+        assert wait_for_leader_status(client).state != "failed"
+        with pytest.raises(RunFailedError):
+            train_rounds(cluster, np.nan)
+        restart_with_files(cleared_content)
+        assert wait_for_leader_status(client).state == "failed"
+
+
+def test_retry_drops_the_uploads_that_made_the_round_fail(tmp_path):
+    tensors = {"weight": np.ones(512, np.float32)}
+    with (
+        start_array_cluster(tmp_path, tensors, RunSettings(rounds=1, local_steps=10)) as cluster,
+        pullpush.Client(cluster.config.path) as client,
+    ):
+        for value in (1e12, 2.0):
+            with (
+                pytest.raises(RunFailedError, match="diverged") if value > 2 else contextlib.nullcontext(),
+                pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker,
+            ):
+                while worker.begin_round():
+                    worker.parameters[:] = value
+                    worker.finish_round(10, 1.0)
+            assert client.retry() == (value > 2)
         assert client.get_head().commit.is_final
 
 
@@ -101,35 +161,23 @@ def test_wait_that_starts_after_finish_by_reports_the_failure(tmp_path):
     assert not (operator / "model.safetensors").exists()
 
 
-LOST_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-180: no copy of the failure is left")
-
-
-@pytest.mark.parametrize("are_files_lost", [False, pytest.param(True, marks=LOST_FAILURE)])
-def test_failure_survives_a_restart_of_both_holders_while_the_third_replica_runs(tmp_path, are_files_lost):
+@pytest.mark.parametrize("are_files_lost", [False, True])
+def test_failure_survives_a_restart_of_both_holders_that_the_third_replica_missed(tmp_path, are_files_lost):
     """WRONG-180"""
-
-    async def send_failure(config, failure):
-        transport = Transport(config, Identity("coordinator", "coordinator-0"))
-        for name in holders:
-            await transport.call(name, routes.SET_FAILURE, failure)
-        await transport.close()
-
-    def wait_for_replicas():
-        wait_until(lambda: all(status and status.is_ready for status in client.get_replica_statuses().values()))
-
     holders = ["replica-0", "replica-1"]
     with (
         start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=2, local_steps=10)) as cluster,
         pullpush.Client(cluster.config.path) as client,
     ):
-        head = wait_for_leader_status(client).head
-        wait_for_replicas()
-        cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
-        asyncio.run(send_failure(cluster.config, RunFailure(head.id, 0, "training diverged")))
+        wait_for_leader_status(client)
+        wait_until(lambda: all(status and status.is_ready for status in client.get_replica_statuses().values()))
+        cluster.processes["replica-2"].kill()  # A paused one would read the failure from its socket later.
+        with pytest.raises(RunFailedError, match="training diverged"):
+            train_rounds(cluster, np.nan)
         for name in (*holders, "coordinator-0"):
             cluster.processes[name].kill()
         for name in holders if are_files_lost else ():
             (cluster.config.get_data_directory(name) / "failure").unlink()
-        cluster.processes["replica-2"].send_signal(signal.SIGCONT)
         cluster.start()
         assert wait_for_leader_status(client).state == "failed"
+        assert all((cluster.config.get_data_directory(name) / "failure").exists() for name in holders)

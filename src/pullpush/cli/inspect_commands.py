@@ -99,6 +99,14 @@ def revoke(
     print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
 
 
+def retry(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
+    """Clear the failure of a run whose servers are up. Its workers can then try the round again."""
+    with _open_run(run) as (client, _):
+        was_failed = client.retry()
+    text = "The failure is cleared; start the workers again" if was_failed else "The run has no failure to clear"
+    print_result(as_json, {"was_failed": was_failed}, text)
+
+
 def resume(
     round_number: Annotated[int, typer.Option("--round", min=0, help="The newest round of the replicas that answer.")],
     run: RunPath = _DEFAULT_RUN,
@@ -168,6 +176,11 @@ def _format_record(record: "Record") -> str:
         "filtered": [f"#{worker}" for worker in record.filtered],
         "under half weight": [
             f"#{contribution.worker}" for contribution in record.sealed if 0 < contribution.trust < 0.5
+        ],
+        "under half weight in a tensor": [
+            f"#{contribution.worker}"
+            for contribution in record.sealed
+            if contribution.lowest_trust is not None and contribution.lowest_trust < 0.5 <= contribution.trust
         ],
         "refused": [f"#{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
     }

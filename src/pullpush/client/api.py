@@ -27,7 +27,7 @@ from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
 from pullpush.storage.archive import check_unindexed_archive, lock_archive, write_archive
 from pullpush.storage.export import check_export_path, write_export
-from pullpush.storage.failure_file import read_failure_file
+from pullpush.storage.failure_file import read_failure_file, remove_failure_file
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import record_revocations
@@ -214,6 +214,13 @@ class Client:
         round of those that answer, or 0 if they hold none.
         """
         resume_replicas(self._reader, round_number)
+
+    def retry(self) -> bool:
+        """Clears the run's failure, so that its workers can try the round again. Returns False if it had none."""
+        transport = self._reader.get_transport()
+        was_failed = self._reader.run_read(lambda _: call_leader(transport, routes.RETRY, None), refresh=False)
+        remove_failure_file(transport.config.path.parent)
+        return was_failed
 
     def revoke(self, *worker_indices: int) -> None:
         """Refuses workers for the rest of the run.

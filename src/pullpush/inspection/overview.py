@@ -56,6 +56,8 @@ class Overview(Struct, kw_only=True):
     removed_replicas: list[str] = []
     """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
     left_out_workers: list[LeftOutWorker] = []
+    low_tensor_trusts: dict[int, float] = {}
+    """By worker: the mean `lowest_trust` of the recent rounds, if it is under half of the worker's mean trust."""
 
 
 def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatistics | None]:
@@ -87,6 +89,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         recent = RunStatistics(records, [], sites)
         if head.membership:
             overview.site_sizes = dict(Counter(recent.worker_sites))
+        overview.low_tensor_trusts = recent.find_low_tensor_trusts()
         if recent.find_left_out_workers():  # Only the timings say when a worker was added.
             window_records = client.get_records(max(head.round - DOWN_WEIGHTED_WINDOW, 0), head.round)
             timed_statistics = RunStatistics.select_rounds(window_records, client.get_timings(), sites)

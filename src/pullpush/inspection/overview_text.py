@@ -11,6 +11,8 @@ def format_overview(overview: Overview) -> str:
     leader = overview.leader
     is_open = overview.state not in ("finished", "failed")
     rows = [("State", f"{overview.state}: {overview.reason}" if overview.reason else overview.state)]
+    if leader and leader.state == "failed" and (leader.head or leader.failed_after_round is not None):
+        rows.append(("Next step", "export an earlier round, or remove the cause and run `pullpush retry`"))
     if overview.round is not None:
         text = str(overview.round)
         if leader and overview.planned_rounds:
@@ -44,6 +46,8 @@ def format_overview(overview: Overview) -> str:
         rows.append(("Warning", f"the run still counts {names}, since only commits change its replicas; keep it up"))
     if leader and leader.membership_problem:
         rows.append(("Warning", leader.membership_problem))
+    if trusts := ", ".join(f"#{worker} {trust:.0%}" for worker, trust in overview.low_tensor_trusts.items()):
+        rows.append(("Tensors", f"recent weight in a worker's lowest tensor: {trusts}"))
     rows += [("Warning", text) for text in describe_left_out_workers(overview.left_out_workers)]
     return "\n".join(f"{label:<12}{text}" for label, text in rows if text)
 

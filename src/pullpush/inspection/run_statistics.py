@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
+from statistics import fmean
 
 import numpy as np
 
@@ -28,8 +29,15 @@ class WorkerTotals:
     accepted_count: int = 0
     step_count: int = 0
     trust_sum: float = 0.0
+    lowest_trusts: list[float] = field(default_factory=list)
+    """`lowest_trust` of each accepted contribution. Releases up to 0.2.3 recorded none."""
     reasons: Counter[str] = field(default_factory=Counter)
     """Rounds without it: by `filtered`, `absent`, `revoked` or the reason of the refusal."""
+
+    @property
+    def mean_lowest_trust(self) -> float | None:
+        """The mean of `lowest_trusts`, if there are any."""
+        return fmean(self.lowest_trusts) if self.lowest_trusts else None
 
 
 @dataclass(frozen=True)
@@ -133,6 +141,8 @@ class RunStatistics:
                     totals.accepted_count += 1
                     totals.step_count += contribution.steps
                     totals.trust_sum += contribution.trust
+                    if contribution.lowest_trust is not None:
+                        totals.lowest_trusts.append(contribution.lowest_trust)
                 else:
                     totals.reasons["filtered" if contribution else record.refusals.get(index, "absent")] += 1
         return workers
@@ -199,6 +209,15 @@ class RunStatistics:
                 reasons = totals.reasons + Counter({"down-weighted": totals.accepted_count})
                 result.append(LeftOutWorker(index, recent.worker_sites[index], reasons.most_common(1)[0][0]))
         return result
+
+    def find_low_tensor_trusts(self) -> dict[int, float]:
+        """Returns, by worker, each mean `lowest_trust` that is under half of the worker's mean trust."""
+        return {
+            index: lowest_trust
+            for index, totals in enumerate(self.worker_totals)
+            if (lowest_trust := totals.mean_lowest_trust)
+            and 2 * lowest_trust < totals.trust_sum / totals.accepted_count
+        }
 
     def _select_last_rounds(self, round_count: int) -> "RunStatistics":
         return self.select_rounds(self.records[-round_count - 1 :], self.timings, self.worker_sites)

@@ -53,6 +53,11 @@ def describe_record(record: Record) -> dict[str, Any]:
             for contribution in record.sealed
             if 0 < contribution.trust < 0.9995
         },
+        "down_weighted_in_a_tensor": {
+            contribution.worker: contribution.lowest_trust
+            for contribution in record.sealed
+            if contribution.lowest_trust is not None and contribution.lowest_trust < contribution.trust
+        },
         "refused": record.refusals,
     }
 

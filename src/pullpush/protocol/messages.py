@@ -215,14 +215,20 @@ class HostState(Struct, frozen=True):
 
 
 class RunFailure(Struct, frozen=True):
-    """Leader to replica: why no round follows `head_id` in `generation`.
-
-    Replicas copy it from each other, and it ends only when all of them stop.
-    """
+    """Why no round follows `head_id` in `generation`. The commit log and a majority of the replicas store it."""
 
     head_id: AttemptId
     generation: int
     reason: str
+    retry_count: int = 0
+    """How many earlier failures of this round the operator has cleared."""
+    is_cleared: bool = False
+    """Whether the operator has cleared this one. The entry stays, so that it supersedes the copies on old disks."""
+
+    @property
+    def version(self) -> tuple[int, bool]:
+        """Orders the entries of one round."""
+        return self.retry_count, self.is_cleared
 
 
 class AdoptedMembership(Struct, frozen=True):
@@ -277,8 +283,6 @@ class ReplicaStatus(Struct, frozen=True):
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
     failure: RunFailure | None = None
-    ready_seconds: float = 0.0
-    """The time since it became ready."""
     adopted_membership: AdoptedMembership | None = None
 
     @property

@@ -262,11 +262,15 @@ class ReplicaView:
         """Returns the membership that the cluster files of a majority of the replicas agree on."""
         return self._find_majority_value(lambda status: status.proposed_membership)
 
-    def find_failure(self, head: Record | None) -> RunFailure | None:
-        """Returns the failure of the round after `head`, if some replica holds one that no resumption has ended."""
+    def find_failure(self, head: Record | None, logged: RunFailure | None) -> RunFailure | None:
+        """Returns the newest failure of the round after `head`, cleared or not, among the replicas' and `logged`."""
         position = head and (head.commit.id, self.resumption.generation)
-        failures = filter(None, (status.failure for status in self.statuses.values()))
-        return next((failure for failure in failures if (failure.head_id, failure.generation) == position), None)
+        failures = filter(None, (logged, *(status.failure for status in self.statuses.values())))
+        return max(
+            (failure for failure in failures if (failure.head_id, failure.generation) == position),
+            key=lambda failure: failure.version,
+            default=None,
+        )
 
     def check_address(self, server: ServerSpec) -> None:
         """Raises UnavailableError if the cluster files on other hosts do not confirm the address of `server`.

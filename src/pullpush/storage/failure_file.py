@@ -1,4 +1,4 @@
-"""Why `demo`, `run` or `wait` failed: a file beside the cluster file, since the servers do not store that."""
+"""Why `demo`, `run` or `wait` failed: a file beside the cluster file, for readers while no coordinator leads."""
 
 import contextlib
 from collections.abc import Iterator
@@ -27,12 +27,6 @@ def read_failure_file(config: Config, *, are_servers_running: bool = False) -> s
     if reason == OVERDUE_REASON and (are_servers_running or not is_overdue):
         return None
     return reason
-
-
-def read_unresumed_failure(directory: Path, committed_round: int) -> str | None:
-    """Returns the cause of a failure that no round has followed, which restarted servers no longer report."""
-    reason, last_round = _parse_failure_file(directory)
-    return reason if last_round == committed_round else None
 
 
 def remove_outdated_failure_file(directory: Path, committed_round: int) -> None:

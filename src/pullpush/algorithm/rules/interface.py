@@ -57,6 +57,8 @@ class RuleResult:
     """One-dimensional. The replicas store it, and the next round receives it if this round commits."""
     rate_factor: float = 1.0
     """Multiplies this round's outer rate. It is below 1 if the outer step has been oscillating."""
+    lowest_weight_fractions: Doubles | None = None
+    """The lowest such part in any tensor, if it can be below `weight_fractions`. Records store it as `lowest_trust`."""
 
 
 class AggregationRule(ABC):

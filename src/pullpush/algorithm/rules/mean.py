@@ -47,4 +47,5 @@ def compute_weighted_mean(
     floors = np.where(trust > 0, 1e-37, 0.0)
     weights = np.maximum((shares * clip_factors)[:, None] * tensor_factors, floors[:, None])
     weight_fractions = np.maximum(trust * clip_factors, floors)
-    return RuleResult(weights.astype(np.float32), weight_fractions, spread, state.values, rate_factor)
+    lowest_fractions = np.maximum(weight_fractions * tensor_factors.min(axis=1, initial=1), floors)
+    return RuleResult(weights.astype(np.float32), weight_fractions, spread, state.values, rate_factor, lowest_fractions)

@@ -119,11 +119,14 @@ class Aggregator(Service):
             self._grant_round()
         round_number = order.announcement.head.round + 1
         is_resumed = state.announcement and order.announcement.generation != state.announcement.generation
-        if round_number > state.uploads.round or is_resumed:
+        # A retry must not reuse the slices that made the round fail.
+        is_failed = order.announcement.failure and round_number == state.uploads.round and state.uploads.held
+        if round_number > state.uploads.round or is_resumed or is_failed:
             committed = round_number - 1, order.announcement.head.attempt
             state.cancel_jobs([key for key in state.jobs if (key.round, key.attempt) != committed])
             state.uploads.open_round(round_number)
-        if is_resumed or is_other_run:  # The workers of another leader see no change, and must send their slices again.
+        # The workers of another leader see no change, and must send their slices again.
+        if is_resumed or is_other_run or is_failed:
             self._incarnation = secrets.token_hex(4)
             for other in state.links:
                 other.set_incarnation(self._incarnation)

@@ -11,9 +11,11 @@ from pullpush.concurrency import start_task
 from pullpush.config import ServerSpec
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
+from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import find_newest_record
 from pullpush.server.commit_log.etcd_keys import (
+    FAILURE_KEY,
     HEAD_ID_KEY,
     HEAD_KEY,
     LEADER_KEY,
@@ -28,7 +30,9 @@ from pullpush.server.commit_log.interface import (
     CommitLog,
     DeposedError,
     compute_lease_seconds,
+    decode_failure,
     decode_head,
+    encode_failure,
     encode_head,
     get_head_id,
 )
@@ -240,3 +244,13 @@ class EtcdLog(CommitLog):
         reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
         if not reply.get("succeeded"):
             raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")
+
+    async def read_failure(self) -> RunFailure | None:
+        entry = (await self._post("kv/range", {"key": FAILURE_KEY})).get("kvs", [{}])[0]
+        return decode_failure(b64decode(entry.get("value", "")))
+
+    async def write_failure(self, epoch: int, failure: RunFailure) -> None:
+        put = {"request_put": {"key": FAILURE_KEY, "value": encode_base64(encode_failure(failure))}}
+        reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
+        if not reply.get("succeeded"):
+            raise DeposedError(f"the commit log refused a failure from epoch {epoch}")

@@ -20,6 +20,7 @@ LEADER_KEY = encode_base64("/pullpush/leader")
 HEAD_KEY = encode_base64("/pullpush/head")
 HEAD_ID_KEY = encode_base64("/pullpush/head-id")
 LOG_ID_KEY = encode_base64("/pullpush/log-id")
+FAILURE_KEY = encode_base64("/pullpush/run-failure")
 REVOKED_PREFIX = "/pullpush/revoked/"
 
 

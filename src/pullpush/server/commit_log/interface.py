@@ -10,6 +10,7 @@ from pullpush.concurrency import get_core_count
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
+from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
 
 LEASE_SECONDS = 2
@@ -52,6 +53,19 @@ def decode_head(content: bytes) -> Record:
         return msgspec.json.decode(zlib.decompress(content), type=Record)
     except zlib.error as error:
         raise IntegrityError(str(error)) from None
+
+
+def encode_failure(failure: RunFailure) -> bytes:
+    """Returns zlib-compressed JSON, for its checksum."""
+    return zlib.compress(msgspec.json.encode(failure))
+
+
+def decode_failure(content: bytes) -> RunFailure | None:
+    """Returns what `encode_failure` encoded, or None if `content` is empty or damaged. The replicas have copies."""
+    try:
+        return msgspec.json.decode(zlib.decompress(content), type=RunFailure)
+    except (zlib.error, TypeError):  # Damage can change the type of a SQLite value.
+        return None
 
 
 class CommitLog(ABC):
@@ -105,3 +119,11 @@ class CommitLog(ABC):
     @abstractmethod
     async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
         """Revokes all of `workers`, a nonempty set, in one write. Raises UnavailableError unless `epoch` leads."""
+
+    @abstractmethod
+    async def read_failure(self) -> RunFailure | None:
+        """Returns the last argument of `write_failure`, which may belong to an earlier round."""
+
+    @abstractmethod
+    async def write_failure(self, epoch: int, failure: RunFailure) -> None:
+        """Replaces the failure. Raises DeposedError unless `epoch` leads."""

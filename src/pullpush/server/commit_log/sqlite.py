@@ -14,8 +14,18 @@ import msgspec
 
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import check_pinned_paths, create_directory
+from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
-from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog, decode_head, encode_head, get_head_id
+from pullpush.server.commit_log.interface import (
+    LEASE_SECONDS,
+    CommitLog,
+    DeposedError,
+    decode_failure,
+    decode_head,
+    encode_failure,
+    encode_head,
+    get_head_id,
+)
 
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -23,6 +33,7 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS log (id INTEGER PRIMARY KEY, leader, epoch, renewed_at, head_id, head);
 CREATE TABLE IF NOT EXISTS revoked (worker INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS revocations AS SELECT worker, ~worker AS complement FROM revoked;
+CREATE TABLE IF NOT EXISTS failure (id INTEGER PRIMARY KEY, content);
 INSERT OR IGNORE INTO log VALUES (0, NULL, {first_epoch}, 0, '', NULL);
 """
 """Release 0.1.0 wrote to `revoked`, in which damage is undetectable."""
@@ -174,3 +185,14 @@ class SqliteLog(CommitLog):
         )
         if not is_stored:
             raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")
+
+    async def read_failure(self) -> RunFailure | None:
+        rows, _ = await self._execute_statement("SELECT content FROM failure")
+        return decode_failure(rows[0][0]) if rows else None
+
+    async def write_failure(self, epoch: int, failure: RunFailure) -> None:
+        _, is_stored = await self._execute_statement(
+            "INSERT OR REPLACE INTO failure SELECT 0, ? FROM log WHERE epoch = ?", encode_failure(failure), epoch
+        )
+        if not is_stored:
+            raise DeposedError(f"the commit log refused a failure from epoch {epoch}")

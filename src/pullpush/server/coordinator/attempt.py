@@ -132,6 +132,8 @@ class Attempt:
             next_local_steps=next_steps if next_steps < run.local_steps else None,
             is_final=self._pace.schedule_round >= run.rounds,
         )
+        fractions, lowest_fractions = self.rule_result.weight_fractions, self.rule_result.lowest_weight_fractions
+        lowest_fractions = fractions if lowest_fractions is None else lowest_fractions
         sealed = (
             SealedContribution(
                 worker,
@@ -139,9 +141,10 @@ class Attempt:
                 round(member.header.train_seconds, 4),
                 float(f"{weight_fraction:.3g}"),
                 member.header.nonce,
+                float(f"{lowest_fraction:.3g}"),
             )
-            for (worker, member), weight_fraction in zip(
-                self.sealed.items(), self.rule_result.weight_fractions, strict=True
+            for (worker, member), weight_fraction, lowest_fraction in zip(
+                self.sealed.items(), fractions, lowest_fractions, strict=True
             )
         )
         return Record(

@@ -16,9 +16,11 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import PrepareReply, RunFailure, RunStatus
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.commit import commit_record
+from pullpush.server.coordinator.failure import store_failure
 from pullpush.server.coordinator.pacing import Pacer
 from pullpush.server.coordinator.preparation import prepare_attempt
 from pullpush.server.coordinator.replica_group import ReplicaGroup
@@ -33,12 +35,19 @@ class Leader:
     """Read `_run_round` first. `subscribed` is a live view of the workers that are connected to this coordinator."""
 
     def __init__(
-        self, term: Term, view: ReplicaView, subscribed: Set[int], announce_to_workers: Callable[[], None]
+        self,
+        term: Term,
+        view: ReplicaView,
+        failure: RunFailure | None,
+        subscribed: Set[int],
+        announce_to_workers: Callable[[], None],
     ) -> None:
         self.term = term
         self._replica_watch = ReplicaWatch(term, view, self._add_revoked)
         self.collector = Collector(term, subscribed, announce_to_workers)
-        if failure := view.find_failure(term.run.head):
+        self._failure = failure
+        self._is_failure_cleared = asyncio.Event()
+        if failure and not failure.is_cleared:
             self.collector.failure = failure.reason
         self._pacer = Pacer()
         self._round_seconds: deque[float] = deque(maxlen=9)
@@ -62,16 +71,26 @@ class Leader:
         except RunFailedError as error:
             _logger.error("%s", error)
             await self._fail_run(f"round {self.collector.state.number}: {error}")
-        await asyncio.Future()
+        await self._is_failure_cleared.wait()
+        raise DeposedError(f"the operator retries round {self.collector.state.number}, which takes a new epoch")
 
     async def _fail_run(self, reason: str) -> None:
-        """Tells the replicas first: workers exit at the announcement, so a successor could not reproduce the cause."""
-        term = self.term
-        failure = RunFailure(term.run.head.commit.id, term.run.generation, reason)
-        await term.check_leadership()
-        await term.replicas.call_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, lambda _: failure)
+        """Stores the failure first: workers exit at the announcement, so a successor could not reproduce the cause."""
+        run, previous = self.term.run, self._failure
+        retry_count = previous.retry_count + 1 if previous and previous.head_id == run.head.commit.id else 0
+        self._failure = RunFailure(run.head.commit.id, run.generation, reason, retry_count)
+        await store_failure(self.term, self._failure)
         self.collector.failure = reason
         self.collector.send_announcement()
+
+    async def clear_failure(self) -> bool:
+        """Returns whether the run was failed. If so, this term ends, so that the next starts the round afresh."""
+        if not (self._failure and self.collector.failure):
+            return False
+        await store_failure(self.term, msgspec.structs.replace(self._failure, is_cleared=True))
+        self.collector.failure = None
+        self._is_failure_cleared.set()
+        return True
 
     async def _run_round(self) -> None:
         """Commits the open round, and opens the next."""

@@ -19,6 +19,7 @@ from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
 from pullpush.server.coordinator.exited_workers import ExitedWorkers
+from pullpush.server.coordinator.failure import recover_failure
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.peer_watch import PeerWatch
@@ -84,6 +85,7 @@ class Coordinator(Service):
         self.add_message_route(routes.LEAVE, self._handle_leave)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
+        self.add_message_route(routes.RETRY, self._handle_retry)
         self.add_message_route(routes.SUSPECTS, self._handle_suspects)
         self.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
         serve_stored_replicas(self)
@@ -217,7 +219,8 @@ class Coordinator(Service):
         self._failure = None
         self._config_error = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
-        self._leader = Leader(term, view, self._subscriptions.connected, self._subscriptions.send_announcement)
+        failure = await recover_failure(term, view)
+        self._leader = Leader(term, view, failure, self._subscriptions.connected, self._subscriptions.send_announcement)
         await self._leader.run()
 
     def _get_leader(self) -> Leader:
@@ -346,6 +349,10 @@ class Coordinator(Service):
         if self.name in self._watch.suspects or not self._replica_view.has_majority():
             raise UnavailableError(f"{self.name} could not lead its subscribers")
         return set(self._subscriptions.connected)
+
+    async def _handle_retry(self, call: Call, _: None) -> bool:
+        await self._confirm_leadership()
+        return await asyncio.shield(start_task(self._get_leader().clear_failure()))  # The caller may disconnect.
 
     async def _handle_revoke(self, call: Call, workers: set[int]) -> bool:
         leader = self._get_leader()

@@ -85,9 +85,7 @@ class Follower:
         self.problem: str | None = "starting"
         self._sqlite_problem: str | None = None
         self.damage: str | None = None
-        self._failure: RunFailure | None = None
         self._stored_failure = StoredFailure(self._store.directory)
-        self._ready_at = 0.0
         self._adopted_membership: AdoptedMembership | None = None
 
     def get_status(self) -> ReplicaStatus:
@@ -109,8 +107,7 @@ class Follower:
             dropped_generations=self.decisions.dropped_generations,
             revoked=self.decisions.revoked,
             log_id=self._log_id,
-            failure=self._failure,
-            ready_seconds=time.monotonic() - self._ready_at if self.is_ready else 0.0,
+            failure=self._stored_failure.failure,
             adopted_membership=self._adopted_membership,
             filter_id=chain.filter_files.newest,
             proposed_membership=membership,
@@ -131,17 +128,23 @@ class Follower:
             self._adopted_membership = adopted
             self._write_volatile_state()
 
-    def adopt_failure(self, failure: RunFailure) -> None:
-        """Keeps `failure` until all replicas stop."""
-        if failure != self._failure:
-            self._stored_failure.write_failure(failure)
-        self._failure = failure
-        self._write_volatile_state()
+    async def adopt_failure(self, failure: RunFailure) -> None:
+        """Stores `failure` durably, unless this replica has a newer entry or a later round."""
+
+        async def store_failure() -> None:
+            if self.chain.head_round > failure.head_id.round:
+                raise RefusedError("conflict", f"round {failure.head_id.round + 1} is committed")
+            if failure.generation != self.decisions.resumption.generation:
+                raise UnavailableError("the failure belongs to another use of `pullpush resume` than this replica")
+            await asyncio.to_thread(self._stored_failure.merge_failure, failure)
+
+        if self._stored_failure.is_new(failure):
+            await self.change_chain(store_failure)
 
     def _write_volatile_state(self) -> None:
         """Only a ready replica creates the state. One that is not ready acknowledges nothing but a log id."""
         if self.is_ready:
-            self._volatile_file.write_state(VolatileState(self._log_id, self._failure, self._adopted_membership))
+            self._volatile_file.write_state(VolatileState(self._log_id, self._adopted_membership))
         elif state := self._volatile_file.state:
             self._volatile_file.write_state(replace(state, log_id=self._log_id))
 
@@ -205,7 +208,9 @@ class Follower:
         self._observed_outage_count = self.log_outage_count
         self._service.transport.reported_replicas[self._service.name] = self._introductions.list_unlisted_replicas()
         log_id = self._log_id
-        peers, (logged, logged_revoked, is_witnessed) = await asyncio.gather(self._peers.read_view(), self._read_log())
+        peers, (logged, logged_revoked, is_witnessed), logged_failure = await asyncio.gather(
+            self._peers.read_view(), self._read_log(), self._read_logged_failure()
+        )
         self._update_sqlite_problem(peers)
         if self._sqlite_problem:
             self.is_ready = False
@@ -230,8 +235,8 @@ class Follower:
         except UnavailableError as error:
             raise UnavailableError(f"{describe_wait(view)} ({error})") from None
         await self._fetch_rule_state(view)
-        if failure := view.find_failure(chain.head) or self._stored_failure.find_inherited_failure(view):
-            self.adopt_failure(failure)
+        if failure := view.find_failure(chain.head, logged_failure):
+            await self.adopt_failure(failure)
         if view.adopted_membership:
             self.adopt_membership(view.adopted_membership)
         if self._sqlite_problem:  # It still copies the peers' rounds, so that its disk names the run's replicas.
@@ -249,16 +254,12 @@ class Follower:
                 await self._stored_replicas.check_hosts(view)
             if not view.has_majority() and not self._has_heard_added_replicas(view):
                 return
-        if state and witness_head and view.list_absent():  # The ready peers may have missed these.
-            self._failure = view.find_failure(chain.head) or state.failure
-            if state.adopted_membership:
-                self.adopt_membership(state.adopted_membership)
+        if state and state.adopted_membership and witness_head and view.list_absent():
+            self.adopt_membership(state.adopted_membership)  # The ready peers may have missed it.
         confirm_return(self._service.config)
         _logger.info("caught up %s", f"at round {chain.head_round}" if chain.head else "with no round committed")
         self._proven_sets = view.replica_sets
         self.is_ready = True
-        self._ready_at = time.monotonic()
-        self._stored_failure.write_failure(self._failure)
         self._write_volatile_state()
         self.problem = None
         chain.changed.notify()
@@ -352,6 +353,14 @@ class Follower:
                 if not self.is_ready:
                     witness_head = await self._log.read_witness_head(self._log_id)
         return find_newest_record([head, witness_head]), revoked, witness_head is not None
+
+    async def _read_logged_failure(self) -> RunFailure | None:
+        """A replica that is not ready may have lost its copy, which the peers that answer may have missed."""
+        if not self.is_ready:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                    return await self._log.read_failure()
+        return None
 
     async def _reach_record(self, target: Record | None, view: ReplicaView) -> None:
         chain = self.chain

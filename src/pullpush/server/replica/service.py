@@ -156,9 +156,7 @@ class Replica(Service):
 
     async def _handle_set_failure(self, call: Call, failure: RunFailure) -> bool:
         await self._require_ready(None)
-        if self._chain.head_round > failure.head_id.round:
-            raise RefusedError("conflict", f"round {failure.head_id.round + 1} is committed")
-        self._follower.adopt_failure(failure)
+        await self._follower.adopt_failure(failure)
         return True
 
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:

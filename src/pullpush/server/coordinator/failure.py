@@ -1,0 +1,19 @@
+"""Stores a run's failure and its retry as a commit is stored. See journal/wrong-180-forgotten-failure.md."""
+
+from pullpush.protocol import routes
+from pullpush.protocol.messages import RunFailure
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.coordinator.term import Term
+
+
+async def store_failure(term: Term, failure: RunFailure) -> None:
+    """Returns once the commit log and a majority of the replicas hold `failure`. Raises DeposedError."""
+    await term.log.write_failure(term.epoch, failure)
+    await term.replicas.call_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, lambda _: failure)
+
+
+async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:
+    """Returns the open round's failure, cleared or not. Stores it again, since a predecessor may not have finished."""
+    if failure := view.find_failure(term.run.head, await term.log.read_failure()):
+        await store_failure(term, failure)
+    return failure
