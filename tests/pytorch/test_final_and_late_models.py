@@ -125,7 +125,7 @@ def test_transposed_tie_is_corrected_once(tmp_path):
     ):
         next(worker.iterate([0]))
         worker.array_worker.correction[:] = 1
-        worker._load_start()  # A view with other strides has its own copy of the correction.
+        worker._local_round._load_start()  # A view with other strides has its own copy of the correction.
         optimizer.step()
     assert values.unique().tolist() == [1.5]
 

@@ -9,7 +9,7 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.tensors import convert_to_tensor, get_learning_rate, get_tensors, list_optimizer_parameters
 
 
@@ -25,9 +25,9 @@ class _Group:
 class DriftCorrection:
     """One round's drift correction, and the learning rates summed over its steps."""
 
-    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, worker: ArrayWorker) -> None:
+    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, arrays: RoundArrays) -> None:
         tensors = get_tensors(model)
-        specs = {id(tensors[spec.name]): spec for spec in worker.layout.get_specs("parameter")}
+        specs = {id(tensors[spec.name]): spec for spec in arrays.layout.get_specs("parameter")}
         self._names = [spec.name for spec in specs.values()]
         # Of parameters that are views of the same values, as in a transposed tie, only the last is corrected.
         trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
@@ -37,7 +37,7 @@ class DriftCorrection:
             group = _Group(options, names=[], parameters=[], corrections=[])
             for parameter in options["params"]:
                 if spec := specs.pop(id(parameter), None):
-                    correction = convert_to_tensor(worker.layout.get_view(spec, worker.correction))
+                    correction = convert_to_tensor(arrays.layout.get_view(spec, arrays.correction))
                     if correction.device != parameter.device or correction.stride() != parameter.stride():
                         correction = torch.empty_like(parameter, dtype=torch.float32).copy_(correction)
                     group.names.append(spec.name)

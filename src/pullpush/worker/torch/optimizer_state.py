@@ -12,12 +12,15 @@ OptimizerStates = dict[Optimizer, tuple[dict[Tensor, Any], list[dict[str, Any]]]
 _SCHEDULED_KEYS = {"lr", "initial_lr", "momentum", "weight_decay"}
 
 
-class GroupStateTracker:
-    """Finds the entries of the parameter groups that steps change. Prodigy keeps a part of its state there."""
+class OptimizerRollback:
+    """Returns an optimizer to its state at construction, or at the start of the round."""
 
     def __init__(self, optimizer: Optimizer) -> None:
-        self.keys: set[str] = set()
         self._optimizer = optimizer
+        self._initial_states = _copy_states(optimizer)
+        self._round_start_states: OptimizerStates | None = None
+        self._group_keys: set[str] = set()
+        """The entries of the parameter groups that steps change. Prodigy keeps a part of its state there."""
         self._previous_groups: list[dict[str, Any]] = []
 
     def begin_step(self) -> None:
@@ -27,28 +30,41 @@ class GroupStateTracker:
     def finish_step(self) -> None:
         """Call after `optimizer.step`. A tensor may have changed in place."""
         for previous, group in zip(self._previous_groups, self._optimizer.param_groups, strict=False):
-            self.keys.update(
+            self._group_keys.update(
                 key for key, value in group.items() if value is not previous.get(key) or type(value) is Tensor
             )
 
+    def save_round_start(self) -> None:
+        """Copies the state for `restore_round_start`."""
+        self._round_start_states = _copy_states(self._optimizer)
 
-def copy_states(optimizer: Optimizer) -> OptimizerStates:
-    """Returns a copy for `restore_states`."""
+    def discard_round_start(self) -> None:
+        """Frees the copy."""
+        self._round_start_states = None
+
+    def restore_round_start(self) -> None:
+        """Restores the copy, which stays valid. Without one, it is `reset`."""
+        self._restore_states(self._round_start_states or self._initial_states)
+
+    def reset(self) -> None:
+        """Restores the state at construction."""
+        self._restore_states(self._initial_states)
+
+    def _restore_states(self, states: OptimizerStates) -> None:
+        self._optimizer.zero_grad()
+        for part in _list_optimizers(self._optimizer):
+            state, groups = states.get(part, ({}, []))
+            part.state.clear()
+            part.state.update(_copy_state(state))
+            for group, saved in zip(part.param_groups, groups, strict=False):
+                group.update({key: value for key, value in _copy_numbers(saved).items() if key in self._group_keys})
+
+
+def _copy_states(optimizer: Optimizer) -> OptimizerStates:
     return {
         part: (_copy_state(part.state), [_copy_numbers(group) for group in part.param_groups])
         for part in _list_optimizers(optimizer)
     }
-
-
-def restore_states(optimizer: Optimizer, states: OptimizerStates, group_keys: set[str]) -> None:
-    """Also restores the groups' entries `group_keys`, and clears the gradients. `states` can be restored again."""
-    optimizer.zero_grad()
-    for part in _list_optimizers(optimizer):
-        state, groups = states.get(part, ({}, []))
-        part.state.clear()
-        part.state.update(_copy_state(state))
-        for group, saved in zip(part.param_groups, groups, strict=False):
-            group.update({key: value for key, value in _copy_numbers(saved).items() if key in group_keys})
 
 
 def list_state_tensors(optimizer: Optimizer) -> list[Tensor]:

@@ -10,7 +10,7 @@ from torch import Tensor, nn
 
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, Kind, Layout, TensorSpec, remove_compile_prefixes
-from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.round_arrays import RoundArrays
 
 
 class _TensorsByName(dict[str, Tensor]):
@@ -92,31 +92,31 @@ def convert_to_tensor(array: Array) -> Tensor:
 
 
 @torch.no_grad()
-def load_start(model: nn.Module, worker: ArrayWorker) -> None:
-    """Copies the worker's tensors into the module, in place, so that ties and the optimizer's references hold."""
+def load_start(model: nn.Module, arrays: RoundArrays) -> None:
+    """Copies the flat arrays into the module, in place, so that ties and the optimizer's references hold."""
     tensors = get_tensors(model)
-    for spec in worker.layout.specs:
+    for spec in arrays.layout.specs:
         if spec.tied_to is None:
-            tensor = tensors[spec.name].copy_(convert_to_tensor(worker.tensors[spec.name]))
+            tensor = tensors[spec.name].copy_(convert_to_tensor(arrays.tensors[spec.name]))
             if spec.kind == "parameter" and tensor.element_size() < 4:  # rounding must not count as an update
-                convert_to_tensor(worker.layout.get_view(spec, worker.start)).copy_(tensor)
+                convert_to_tensor(arrays.layout.get_view(spec, arrays.start)).copy_(tensor)
 
 
 @torch.no_grad()
-def store_local_model(model: nn.Module, worker: ArrayWorker) -> None:
-    """Copies the module's parameters and buffers into the worker's tensors."""
+def store_local_model(model: nn.Module, arrays: RoundArrays) -> None:
+    """Copies the module's parameters and buffers into the flat arrays."""
     tensors = get_tensors(model)
-    synchronized_ids = {id(tensors[spec.name]) for spec in worker.layout.specs}
+    synchronized_ids = {id(tensors[spec.name]) for spec in arrays.layout.specs}
     for name, tensor in tensors.items():
         if is_parameter(tensor) and id(tensor) not in synchronized_ids:
             raise ConfigError(
                 f"parameter {name!r} was added after Worker(), so it would be neither averaged nor exported; create it "
                 "before the Worker, with lr=0 until it should train"
             )
-    for spec in worker.layout.get_specs("parameter") + worker.layout.get_specs("buffer"):
-        convert_to_tensor(worker.tensors[spec.name]).copy_(tensors[spec.name])
-    for spec in worker.layout.get_specs("constant"):
-        if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(worker.tensors[spec.name])):
+    for spec in arrays.layout.get_specs("parameter") + arrays.layout.get_specs("buffer"):
+        convert_to_tensor(arrays.tensors[spec.name]).copy_(tensors[spec.name])
+    for spec in arrays.layout.get_specs("constant"):
+        if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(arrays.tensors[spec.name])):
             raise ConfigError(
                 f"frozen parameter {spec.name!r} changed, but the run keeps its value of round 0; set requires_grad "
                 "before creating the Worker (with lr=0 until it should train), or register it as a buffer"

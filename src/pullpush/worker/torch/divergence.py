@@ -1,0 +1,83 @@
+"""Notices that local training has diverged or stalled, and says what must be reset."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+import numpy as np
+import torch
+from torch import nn
+
+from pullpush.algorithm.kernels import Floats
+from pullpush.worker.array_worker import Outcome
+from pullpush.worker.torch.gradient_scalers import GradientScalers
+from pullpush.worker.torch.optimizer_state import list_state_tensors
+from pullpush.worker.torch.stall import StallDetector
+from pullpush.worker.torch.tensors import get_tensors
+
+_MAX_WEIGHT_GROWTH = 100
+"""Finite weights have diverged if a round multiplies the largest, or 1 if that is more, by this factor."""
+
+ResetReason = Literal["diverged", "optimizer-overflowed", "stalled"]
+
+
+class DivergenceMonitor:
+    """`start` is the flat array that holds each round's start."""
+
+    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, start: Floats, worker_index: int) -> None:
+        self.has_overflowed = False
+        """Whether this attempt has diverged, although its weights may be finite."""
+        self.scalers = GradientScalers()
+        self._model = model
+        self._optimizer = optimizer
+        self._start = start
+        self._stall_detector = StallDetector(optimizer, worker_index)
+        self._is_stalled = False
+
+    def record_stepped_batch(self) -> None:
+        """Call after a batch with an optimizer step."""
+        self._is_stalled = False
+        self._stall_detector.reset()
+
+    def record_skipped_batch(self, step_count: int) -> bool:
+        """Call after a batch without a step. Returns whether the round may end: not while a gradient accumulates."""
+        self._is_stalled = True
+        if self.scalers.count_batch() and step_count > 0:  # Without a step, the data is at fault.
+            self.has_overflowed = True
+        elif self._stall_detector.count_batch():
+            self.scalers.invalidate_cache()
+            self.has_overflowed = self._has_excessive_weights()
+        else:
+            return False
+        return True
+
+    def find_reset_reason(self, outcome: Outcome, step_count: int) -> ResetReason | None:
+        """Returns why the optimizer must be reset after a round of `step_count` steps, if it must."""
+        # No server checks the update of a worker that is late.
+        if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
+            return "diverged"
+        if not _are_finite(tensor for tensor in list_state_tensors(self._optimizer) if tensor.ndim > 0):
+            return "optimizer-overflowed"  # A squared gradient overflowed, but no weight did.
+        if self._is_stalled and step_count > 0 and not outcome.is_included:
+            return "stalled"  # A large momentum could make every later round stall after its first steps.
+        return None
+
+    def reset(self) -> None:
+        """Call after a round that diverged."""
+        self.has_overflowed = False
+        self.scalers.invalidate_cache()
+        self.scalers.reset_scales(min_scale=1)
+
+    def _has_excessive_weights(self) -> bool:
+        """The loss overflows before the weights do, so a loop that skips such losses keeps them finite."""
+        limit = _MAX_WEIGHT_GROWTH * float(np.abs(self._start).max(initial=1))
+        weights = [weight.detach() for weight in self._model.parameters() if weight.requires_grad and weight.numel()]
+        return not all(float(weight.abs().max()) < limit for weight in weights)
+
+    def _has_diverged(self) -> bool:
+        if self.has_overflowed or self._has_excessive_weights():
+            return True
+        return not _are_finite([*get_tensors(self._model).values(), *list_state_tensors(self._optimizer)])
+
+
+def _are_finite(tensors: Iterable[torch.Tensor]) -> bool:
+    return all(tensor.isfinite().all() for tensor in tensors)

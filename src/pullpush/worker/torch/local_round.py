@@ -1,0 +1,194 @@
+"""One worker's local steps on a PyTorch model, with no network. Read `LocalRound.iterate` first."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from torch import nn
+
+from pullpush.errors import ConfigError
+from pullpush.worker.array_worker import Outcome, Round
+from pullpush.worker.round_arrays import RoundArrays
+from pullpush.worker.torch.batch_norm_control import BatchNormControl, Verdict
+from pullpush.worker.torch.batches import Batch
+from pullpush.worker.torch.divergence import DivergenceMonitor
+from pullpush.worker.torch.drift_correction import DriftCorrection
+from pullpush.worker.torch.model_checks import check_ownership
+from pullpush.worker.torch.optimizer_state import OptimizerRollback
+from pullpush.worker.torch.schedule import Schedule
+from pullpush.worker.torch.second_moment import average_second_moments, find_linear_weight, select_averaged_parameters
+from pullpush.worker.torch.tensors import load_start, store_local_model
+from pullpush.worker.torch.write_back import WriteBackDetector
+
+
+@dataclass(frozen=True)
+class LocalWork:
+    """The arguments of `ArrayWorker.finish_round`. The local model is in the flat arrays."""
+
+    step_count: int
+    learning_rate_sums: dict[str, float]
+    schedule_digest: str
+
+
+class LocalRound:
+    """Runs round after round: `begin`, `iterate`, `finish`, `apply_outcome`. The script's loop takes the steps."""
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: torch.optim.Optimizer,
+        arrays: RoundArrays,
+        worker_index: int,
+        schedule: Schedule,
+        batch_norm: BatchNormControl,
+    ) -> None:
+        self.round: Round | None = None
+        """The round in progress; None before the first and after the run."""
+        self.step_count = 0
+        self.has_begun = False
+        self.has_trial_step = False
+        """Whether the script took a step before the first round, as for timing or compiling."""
+        self._model = model
+        self._optimizer = optimizer
+        self._arrays = arrays
+        self._schedule = schedule
+        self._batch_norm = batch_norm
+        self._rollback = OptimizerRollback(optimizer)
+        self._divergence = DivergenceMonitor(model, optimizer, arrays.start, worker_index)
+        self._write_back_detector = WriteBackDetector(optimizer)
+        self._correction: DriftCorrection
+        self._averaged_parameters: set[torch.Tensor] = set()
+        self._linear_weight: torch.Tensor | None = None
+        self._is_stepping = False
+        self._has_open_batch = False
+        self._batch_step_count = 0
+        self._hooks = [
+            optimizer.register_step_pre_hook(self._begin_step),
+            optimizer.register_step_post_hook(self._record_step),
+        ]
+
+    def close(self) -> None:
+        """Detaches from the model, the optimizer and the scheduler."""
+        for hook in self._hooks:
+            hook.remove()
+        self._schedule.close()
+        self._batch_norm.close()
+
+    def begin(self, current: Round | None) -> None:
+        """Loads the flat arrays into the model, and prepares round `current`. None means that the run has ended."""
+        is_first_round = not self.has_begun
+        self.has_begun = True
+        self.round = current
+        self._has_open_batch = False
+        self._rollback.discard_round_start()
+        if current is None:
+            load_start(self._model, self._arrays)
+            self._batch_norm.close()
+            return
+        self._load_start()
+        self._prepare_round(current)
+        if is_first_round or self._batch_norm.may_undo_steps:
+            self._rollback.save_round_start()
+
+    def iterate(self, batches: Iterator[Batch], is_round_over: Callable[[int], bool]) -> Iterator[Batch]:
+        """Yields the round's remaining batches, until `is_round_over` accepts the step count."""
+        assert self.round is not None
+        while not self._has_open_batch or self._review_batch(self.round, is_round_over):
+            self._has_open_batch = True
+            yield next(batches)
+
+    def finish(self, min_local_steps: int, on_stored: Callable[[], None] | None = None) -> LocalWork:
+        """Stores the local model in the flat arrays, and then calls `on_stored`."""
+        assert self.round is not None
+        check_ownership(self._model, self._optimizer)
+        self._write_back_detector.check_weights()
+        step_count = self._batch_norm.finish_round(self.round, self.step_count, min_local_steps)
+        store_local_model(self._model, self._arrays)
+        if on_stored:
+            on_stored()
+            self._schedule.check_rates()
+        if self._divergence.has_overflowed:
+            self._arrays.parameters[0] = np.nan
+        return LocalWork(step_count, self._correction.get_learning_rate_sums(), self._schedule.compute_digest())
+
+    def apply_outcome(self, outcome: Outcome) -> None:
+        """Resets whatever a diverged round has left behind."""
+        reason = self._divergence.find_reset_reason(outcome, self.step_count)
+        if reason:
+            self._rollback.reset()
+        if reason == "diverged":
+            self._divergence.reset()
+            self._batch_norm.reset()
+
+    def _begin_step(self, *arguments: object) -> None:
+        if self.has_begun and self.round is None:
+            raise ConfigError(
+                "optimizer.step() after the run has ended would change the final model; put a prefetcher inside "
+                "iterate(), not around it, or close the Worker before training further"
+            )
+        self._is_stepping = True
+        if self._schedule.has_new_groups:
+            self._schedule.adopt_new_groups()
+        self._rollback.begin_step()
+        if not self.has_begun:
+            self.has_trial_step = True
+
+    def _record_step(self, optimizer: torch.optim.Optimizer, *arguments: object) -> None:
+        # The hooks can run twice for an optimizer that calls `super().step()`.
+        is_stepping = self._is_stepping
+        self._is_stepping = False
+        self._rollback.finish_step()
+        # A scaler calls a fused optimizer even for a skipped step, and signals the skip through `found_inf`.
+        if is_stepping and self.round and not getattr(optimizer, "found_inf", None):
+            self._batch_norm.record_step()
+            self._correction.apply_step()
+            average_second_moments(optimizer, self._averaged_parameters, self.step_count, self._linear_weight)
+            self.step_count += 1
+            self._batch_step_count += 1
+            self._write_back_detector.record_weights()
+
+    def _review_batch(self, current: Round, is_round_over: Callable[[int], bool]) -> bool:
+        """Returns whether the round needs another batch, and then sets the learning rate for it."""
+        self._schedule.check_rates()
+        has_stepped = self._batch_step_count > 0
+        verdict = self._review_steps(current, is_round_over) if has_stepped else self._batch_norm.review_skipped_batch()
+        if verdict != "keep":
+            self._batch_norm.record_undone_steps(current, self.step_count)
+            self._rollback.restore_round_start()
+            self._load_start()
+            if verdict == "restart":
+                self._prepare_round(current)
+            return True
+        if has_stepped:
+            self._rollback.discard_round_start()
+        elif not self._divergence.record_skipped_batch(self.step_count):
+            return True
+        if self._divergence.has_overflowed:
+            # The loop skips every step from here on. The servers refuse this update, which resets the worker.
+            self.step_count = current.local_steps
+        if is_round_over(self.step_count) or self._batch_norm.has_used_step_budget(current, self.step_count):
+            return False
+        self._schedule.begin_step(self.step_count)
+        self._batch_norm.prepare_step()
+        return True
+
+    def _review_steps(self, current: Round, is_round_over: Callable[[int], bool]) -> Verdict:
+        batch_step_count, self._batch_step_count = self._batch_step_count, 0
+        self._divergence.record_stepped_batch()
+        self._write_back_detector.record_batch()
+        # The scheduler's unit shows only after a worker's first step.
+        has_wrong_rate = self._schedule.infer_unit(batch_step_count) and current.schedule_round > 0
+        return self._batch_norm.review_steps(self.step_count, is_round_over, must_restart=has_wrong_rate)
+
+    def _load_start(self) -> None:
+        load_start(self._model, self._arrays)
+        self._write_back_detector.record_weights()
+        self._correction = DriftCorrection(self._model, self._optimizer, self._arrays)
+        self.step_count = 0
+
+    def _prepare_round(self, current: Round) -> None:
+        self._averaged_parameters = select_averaged_parameters(self._model, self._arrays.algorithm.second_moment)
+        self._linear_weight = find_linear_weight(self._model)
+        self._schedule.begin_round(current.schedule_round)
+        self._batch_norm.begin_round(current)
