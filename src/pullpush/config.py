@@ -77,6 +77,15 @@ class ServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, 
     peer_port: Port | None = None
     listen_host: str | None = None
     listen_port: Port | None = None
+    revision: Annotated[int, Meta(ge=0)] = 0
+    """`pullpush init` raises it in the bundles with each edit of this entry. The highest one counts."""
+    move_count: Annotated[int, Meta(ge=0)] = 0
+    """Like `revision`, for the edits of `host`, after which the server has another disk."""
+
+    @property
+    def address(self) -> tuple[str, int, int | None]:
+        """Where others connect to."""
+        return self.host, self.port, self.peer_port
 
 
 class WorkerGroup(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
