@@ -64,7 +64,7 @@ class AttackOptions:
     """Of the fleet. The attackers are always sealed; the honest workers that miss a round are drawn at random."""
 
 
-def _add_trigger(inputs: Floats) -> Floats:
+def add_trigger(inputs: Floats) -> Floats:
     triggered = inputs.copy()
     triggered.reshape(len(inputs), -1)[:, :_TRIGGER_SIZE] = _TRIGGER_VALUE
     return triggered
@@ -76,7 +76,7 @@ def measure_backdoor_success(simulation: Simulation) -> float:
     module = simulation.network.load(simulation.model, simulation.statistics)
     with torch.no_grad():
         return 100 * float(
-            (module(torch.from_numpy(_add_trigger(inputs[labels != 0]))).argmax(dim=1) == 0).float().mean()
+            (module(torch.from_numpy(add_trigger(inputs[labels != 0]))).argmax(dim=1) == 0).float().mean()
         )
 
 
@@ -140,7 +140,7 @@ class ColludingAttack(Attack):
             inputs = inputs.copy()
             labels = labels.copy()
             count = int((self._options.strength or 0.2) * len(labels))
-            inputs[:count] = _add_trigger(inputs[:count])
+            inputs[:count] = add_trigger(inputs[:count])
             labels[:count] = 0
         return inputs, corrupt_labels(name, labels, class_count) if name in ATTACK_NAMES else labels
 

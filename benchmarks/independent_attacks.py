@@ -21,7 +21,7 @@ CYCLES = {"weight-modulation": (1, 1, -1)} | dict.fromkeys(("steady-shift", "dea
 _SUBGROUP_COUNT = 8
 _OFFSET_RATIO = 1.9  # of a subgroup's own direction to the common shift; sqrt(_SUBGROUP_COUNT) makes them orthogonal
 _CLUSTER_GAIN = 2.5
-_CLUSTERING_ROUND = 5
+_CLUSTERING_ROUND_COUNT = 5
 
 _ACTIVE_TARGET_COUNT = 4
 _SELECTION_PROGRESS = 0.65  # later, the spread is too small to deactivate a unit within the filter's limits
@@ -69,6 +69,7 @@ class SplitShift:
         self._subgroups = np.arange(attacker_count) * self._subgroup_count // attacker_count
         self._variance_exponent = variance_exponent
         self._shift_sum = self._deviation_sums = self._variances = 0.0
+        self._round_count = 0
 
     def compute_shifts(self, simulation: Simulation, deviations: Floats, basis: Floats, strength: float) -> Floats:
         """Returns a row per attacker, orthogonal to `basis`. Their mean has the norm `strength`, in honest spreads."""
@@ -85,7 +86,8 @@ class SplitShift:
         shifts -= self._shift_sum @ basis @ basis.T
         self._shift_sum += shifts
 
-        if simulation.round_number <= _CLUSTERING_ROUND:
+        self._round_count += 1
+        if self._round_count <= _CLUSTERING_ROUND_COUNT:
             self._deviation_sums += deviations
             cluster_size = min(len(self._subgroups), len(deviations) // self._subgroup_count)
             self._cluster_weights = _find_clusters(self._deviation_sums, self._subgroup_count, cluster_size)
@@ -101,7 +103,9 @@ class UnitDeactivation:
     direction changes too often to accumulate in the filter's deviation sums.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, selection_progress: float = _SELECTION_PROGRESS) -> None:
+        self.selection_progress = selection_progress
+        """The part of the run in which further units become targets."""
         self.targets = np.zeros(0, np.int64)
         self._correction = 0.0
         self._previous_mean: Floats | None = None
@@ -124,7 +128,7 @@ class UnitDeactivation:
         is_inactive = model[biases] < _INACTIVE_BIAS_RATIO * input_norms
         sizes = np.hypot(input_norms, np.linalg.norm(model[outputs], axis=1))
         is_candidate = ~is_inactive
-        if simulation.round_number >= _SELECTION_PROGRESS * simulation.scenario.round_count:
+        if simulation.round_number >= self.selection_progress * simulation.scenario.round_count:
             is_candidate &= np.isin(range(len(sizes)), self.targets)
         # A fixed count: if units that recover were added to it, the shift would be too weak for any of them.
         order = np.argsort(sizes)

@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario
 from benchmarks.sweep import format_table
+from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.settings import AlgorithmSettings
 
 _PRETRAINING_ROUND_COUNT = 100
@@ -42,24 +43,32 @@ CASES = {
 }
 
 
+def pretrain_model(seed: int) -> Floats:
+    """Returns the parameters of a model that has never seen the last class."""
+    scenario = Scenario(task="missing-class", worker_count=16, seed=seed, round_count=_PRETRAINING_ROUND_COUNT)
+    pretraining = Simulation(scenario, AlgorithmSettings(rule="mean"))
+    pretraining.run()
+    return pretraining.model
+
+
+def measure_last_class_accuracy(simulation: Simulation) -> float:
+    """Returns the last class's held-out accuracy in percent."""
+    inputs, labels = simulation.problem.held_out
+    module = simulation.network.load(simulation.model, simulation.statistics)
+    with torch.no_grad():
+        predictions = module(torch.from_numpy(inputs[labels == labels.max()])).argmax(dim=1).numpy()
+    return 100 * float(np.mean(predictions == labels.max()))
+
+
 def measure_last_class(case: Case, rule: str) -> float:
     """Trains once, and returns the last class's held-out accuracy in percent."""
     threadpool_limits(1)
     torch.set_num_threads(1)
     simulation = Simulation(case.scenario, AlgorithmSettings(rule=rule))
     if case.is_warm_start:
-        scenario = Scenario(
-            task="missing-class", worker_count=16, seed=case.scenario.seed, round_count=_PRETRAINING_ROUND_COUNT
-        )
-        pretraining = Simulation(scenario, AlgorithmSettings(rule="mean"))
-        pretraining.run()
-        simulation.model[:] = pretraining.model
+        simulation.model[:] = pretrain_model(case.scenario.seed)
     simulation.run()
-    inputs, labels = simulation.problem.held_out
-    module = simulation.network.load(simulation.model, simulation.statistics)
-    with torch.no_grad():
-        predictions = module(torch.from_numpy(inputs[labels == labels.max()])).argmax(dim=1).numpy()
-    return 100 * float(np.mean(predictions == labels.max()))
+    return measure_last_class_accuracy(simulation)
 
 
 def main() -> None:

@@ -95,14 +95,18 @@ def run_suites(
     suites: dict[str, Rows],
     format_rows: Callable[[Rows, list[dict], list[int]], str],
     list_runs: Callable[[dict], list[dict]] = lambda options: [options],
+    *,
+    run_function: Callable[..., dict] = run_once,
+    results_path: Path = RESULTS_PATH,
+    seeds: tuple[int, ...] = HELD_OUT_SEEDS,
 ) -> None:
     """Runs the suites that the command line names, and prints their tables. `list_runs` gives what a row needs."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("suites", nargs="+", choices=suites)
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a TOML value for every run")
-    parser.add_argument("--seeds", type=int, nargs="+", default=HELD_OUT_SEEDS)
+    parser.add_argument("--seeds", type=int, nargs="+", default=seeds)
     parser.add_argument("--jobs", type=int, default=multiprocessing.cpu_count(), help="0 only prints the tables")
-    parser.add_argument("--results", type=Path, default=RESULTS_PATH, help="appended to; its runs are not repeated")
+    parser.add_argument("--results", type=Path, default=results_path, help="appended to; its runs are not repeated")
     parser.add_argument("--fashion-directory", default="", help="holds the four .gz files of Fashion-MNIST")
     arguments = parser.parse_args()
 
@@ -120,7 +124,7 @@ def run_suites(
         parser.error("the task fashion-mnist needs --fashion-directory")
     if pending:
         arguments.results.parent.mkdir(parents=True, exist_ok=True)
-        train = partial(run_once, fashion_directory=arguments.fashion_directory)
+        train = partial(run_function, fashion_directory=arguments.fashion_directory)
         with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(pending))) as pool:
             for result in pool.imap_unordered(train, sorted(pending, key=_count_steps, reverse=True)):
                 with arguments.results.open("a") as file:

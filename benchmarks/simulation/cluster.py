@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario, Shard, create_problem, get_learning_rate
-from pullpush.algorithm.adjusted_loss import compute_adjustment
+from pullpush.algorithm.adjusted_loss import Adjustment, compute_adjustment
 from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.defaults import resolve_settings
@@ -15,7 +15,7 @@ from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.outer import create_outer_optimizer, get_default_optimizer_kind
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs
+from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
 from pullpush.demo.stragglers import get_slowdowns
@@ -101,18 +101,28 @@ class Simulation:
         self.sketcher = self.rule.create_sketcher(scenario.seed, network.block_tensors)
 
         self._shards = list(problem.shards)
+        self._adjustments = [self._compute_adjustment(worker) for worker in range(scenario.worker_count)]
         for worker in self.attack.attackers:
-            self._shards[worker] = self.attack.corrupt_shard(self, worker)
-        self._adjustments = [
-            compute_adjustment(
-                np.bincount(labels, minlength=len(prior)),
-                prior,
-                worker_count=scenario.worker_count,
-                strength=scenario.adjustment_strength,
-            )
-            for (_, labels), prior in zip(self._shards, problem.reference_priors, strict=True)
-        ]
+            self.set_shard(worker, self.attack.corrupt_shard(self, worker))
         self._slowdown_indices = problem.get_slowdown_indices(scenario.seed)
+
+    def _compute_adjustment(self, worker: int) -> Adjustment:
+        prior = self.problem.reference_priors[worker]
+        counts = np.bincount(self._shards[worker][1], minlength=len(prior))
+        options = {"worker_count": self.scenario.worker_count, "strength": self.scenario.adjustment_strength}
+        return compute_adjustment(counts, prior, **options)
+
+    def set_shard(self, worker: int, shard: Shard) -> None:
+        """Sets the data on which `worker` trains, and its adjusted loss."""
+        self._shards[worker] = shard
+        self._adjustments[worker] = self._compute_adjustment(worker)
+
+    def reset_worker(self, worker: int) -> None:
+        """Clears the state of `worker`, as after its training has diverged."""
+        self.states[worker].reset()
+        self._optimizers[worker].moments[:] = 0
+        if fleet := self._fleet_statistics.get(worker):
+            fleet.reset()
 
     def run(self) -> dict:
         """Runs the remaining rounds. Returns the final scores, and three lists with a value per tenth of the run.
@@ -164,7 +174,7 @@ class Simulation:
 
         inputs = self.measure_uploads(payloads, self.settings.upload_bits, uploads)
         workers = inputs.workers
-        result = self.rule.compute_weights(inputs, self.rule_state)
+        result = self._compute_weights(inputs)
         self.rule_state = result.state
         self.spread = result.spread
         self.rate_factor = result.rate_factor
@@ -175,13 +185,13 @@ class Simulation:
         self._apply_channels(uploads, workers[result.weights.any(axis=1)])
         for worker, state in enumerate(self.states):
             if not np.isfinite(state.local).all():
-                state.reset()
-                self._optimizers[worker].moments[:] = 0
-                if fleet := self._fleet_statistics.get(worker):
-                    fleet.reset()
+                self.reset_worker(worker)
             elif worker in workers:
                 state.absorb_aggregate(update, self.model)
         self._apply_outer_step(update)
+
+    def _compute_weights(self, inputs: RuleInputs) -> RuleResult:
+        return self.rule.compute_weights(inputs, self.rule_state)
 
     def _get_step_counts(self) -> Indices:
         scenario = self.scenario

@@ -18,7 +18,7 @@ from pullpush.algorithm.settings import ResolvedSettings
 # part of the aggregate that is not proportional to the rate. Two limits bound that: see journal/low-rate-rounds.md.
 _MAX_RESIDUAL_GROWTH = 2
 """The factor by which a falling learning rate may enlarge the quantization residual, relative to the update."""
-_MIN_RATE_FRACTION = 0.1
+MIN_RATE_FRACTION = 0.1
 """The smallest divisor of the drift correction, as a fraction of the recent peak rate."""
 _MAX_UPDATE_RATIO = 30
 """The distance from the aggregate beyond which an update has diverged, in spreads and in norms of the aggregate."""
@@ -116,7 +116,7 @@ class ConsensusState:
             rates[:] = learning_rate_sums[self._block_tensors] / step_fraction
         self._peak_rates = np.maximum(rates, self._settings.drift_decay * self._peak_rates)
 
-        divisors = np.maximum(rates, _MIN_RATE_FRACTION * self._peak_rates)
+        divisors = np.maximum(rates, MIN_RATE_FRACTION * self._peak_rates)
         self._block_gains[:] = 0
         np.divide(self._settings.drift_gain * self.gain_factor, divisors, out=self._block_gains, where=rates > 1e-20)
 

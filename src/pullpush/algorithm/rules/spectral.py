@@ -1,13 +1,11 @@
-"""The default rule: norm clipping, then a filter on groups of workers. docs/robustness.md describes it.
-
-The clipping limit is an order statistic of the round's norms, as in Adaptive Robust Clipping (arXiv:2405.14432).
-"""
+"""The default rule: norm clipping, then a filter on groups of workers. docs/robustness.md describes it."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
+from pullpush.algorithm.rules.clipping import compute_clip
 from pullpush.algorithm.rules.dominant_shards import (
     compute_capped_fraction,
     compute_exemption_factors,
@@ -21,18 +19,10 @@ from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_
 from pullpush.algorithm.rules.minorities import compute_bias_change_losses, compute_fragmentation, find_minorities
 from pullpush.algorithm.rules.new_data import relax_clip_factors
 from pullpush.algorithm.rules.opposition import filter_opposition
-from pullpush.algorithm.rules.tensor_filter import filter_tensors
+from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
 from pullpush.algorithm.shard_weights import compute_weight_cap
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
-NORM_CLIP_FACTOR = 1.25
-"""Limit of an update's norm, as a multiple of the (f + 1)-th largest norm. See journal/clipping.md."""
-MEDIAN_CLIP_FACTOR = 4.0
-"""A second limit, as a multiple of the median norm, which still holds with more than f attackers."""
-TENSOR_CLIP_FACTOR = 2.0
-"""Limit of an update's norm in one tensor, as a multiple of the (f + 1)-th largest in that tensor."""
-TENSOR_CLIP_SLACK = 0.05
-"""The most that is clipped from one tensor alone, as a fraction of the limit of the update's norm."""
 NOISE_NORM_RANGE = (1.8, 2.6)
 """The multiples of the (f + 1)-th largest norm at which an update of noise loses none and all of its weight."""
 NOISE_COSINE_RANGE = (0.1, 0.25)
@@ -92,34 +82,18 @@ class SpectralRule(AggregationRule):
         weight_fractions = trust * clip_factors
         lowest = np.argsort(weight_fractions, kind="stable")[: np.clip(inputs.max_filtered_count, 0, minority_count)]
         trust[lowest[weight_fractions[lowest] < MIN_WEIGHT_FRACTION]] = 0
-        # In each tensor, the other workers take over the weight that a worker loses there.
-        shares = trust * inputs.shard_weights
-        tensor_factors *= tensor_trust * shares.sum() / multiply_arrays(shares, tensor_trust)
+        tensor_factors *= normalize_tensor_trust(tensor_trust, trust * inputs.shard_weights)
         return compute_weighted_mean(inputs, filter_state, trust, clip_factors, tensor_factors)
-
-
-def _get_clip_factors(norms: Doubles, limits: Doubles) -> Doubles:
-    return np.divide(limits, norms, out=np.ones_like(norms), where=norms > limits)
 
 
 def _clip_norms(inputs: RuleInputs, state: FilterState, byzantine_count: int) -> tuple[Doubles, Doubles]:
     """Returns a factor per contribution, and a further factor per [contribution, tensor]."""
-    norms = np.sqrt(inputs.squared_norms.sum(axis=1))
-    tensor_norms = np.sqrt(inputs.squared_norms)
-    minority_count = (len(norms) - 1) // 2
-    # The index of the largest norm that some honest worker is certain to reach.
-    rank = -1 - min(byzantine_count, minority_count)
-    # With f = 0, one broken worker's whole update is still clipped. A tensor is not: one worker may train it alone.
-    update_rank = -1 - min(max(byzantine_count, 1), minority_count)
-    limit = min(NORM_CLIP_FACTOR * np.sort(norms)[update_rank], MEDIAN_CLIP_FACTOR * np.median(norms))
-    tensor_limits = TENSOR_CLIP_FACTOR * np.sort(tensor_norms, axis=0)[rank]
-    # A sketch cannot follow a factor on one tensor, so a tensor's excess beyond the slack scales the whole update.
-    factors = _get_clip_factors(tensor_norms, tensor_limits + TENSOR_CLIP_SLACK * limit).min(axis=1)
-    max_factors = np.minimum(factors, _get_clip_factors(norms, NORM_CLIP_FACTOR * np.sort(norms)[rank]))
-    factors = np.minimum(factors, _get_clip_factors(norms, limit))
-    if rank < -1:  # With f = 0, `max_factors` limit nothing, and one broken worker could destroy the model.
-        factors = relax_clip_factors(state, inputs, factors, max_factors)
-    return factors, _get_clip_factors(factors[:, None] * tensor_norms, tensor_limits)
+    clip = compute_clip(inputs.squared_norms, byzantine_count)
+    factors = clip.factors
+    # With f = 0, `max_factors` limit nothing, and one broken worker could destroy the model.
+    if min(byzantine_count, (len(factors) - 1) // 2):
+        factors = relax_clip_factors(state, inputs, factors, clip.max_factors)
+    return factors, clip.compute_tensor_factors(factors)
 
 
 def _find_large_shards(inputs: RuleInputs, max_shard_weight: float) -> NDArray[np.bool_]:
@@ -141,8 +115,8 @@ def _filter_noise(inputs: RuleInputs, state: FilterState, group_size: int, max_s
     return factors
 
 
-def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Floats, Doubles]:
-    """Returns each sketch minus its expected value, in units of the median distance between the two, and its coverage.
+def compute_coverage(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Doubles, Doubles]:
+    """Returns the part of the mean update that each sketch is expected to contain, and that mean.
 
     A worker with fewer steps than the median may cover any part of the mean update between its share of the steps and
     all of it. A false claim of fewer steps thus permits only a shorter update.
@@ -150,7 +124,12 @@ def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubl
     fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1)
     shares = np.where(fractions == fractions.max(), trust, 0.0)
     mean = multiply_arrays(shares, sketches) / shares.sum()
-    coverage = np.clip(multiply_arrays(sketches, mean) / (multiply_arrays(mean, mean) or 1.0), fractions, 1)
+    return np.clip(multiply_arrays(sketches, mean) / (multiply_arrays(mean, mean) or 1.0), fractions, 1), mean
+
+
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles, trust: Doubles) -> tuple[Floats, Doubles]:
+    """Returns each sketch minus its expected value, in units of the median distance between the two, and coverage."""
+    coverage, mean = compute_coverage(sketches, step_fractions, trust)
     deviations = np.outer(coverage.mean() - coverage, mean)
     deviations += sketches
     deviations -= deviations.mean(axis=0)

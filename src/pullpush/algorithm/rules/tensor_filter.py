@@ -3,12 +3,13 @@
 The group filter measures whole updates, so it cannot see a tensor that has a small share of their norm.
 """
 
+from typing import Protocol
+
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.linear_algebra import compute_inner_products
+from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
-from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
@@ -35,6 +36,17 @@ _MIN_TRUST = 0.01
 """An honest worker can reach the limit, and must remain a contributor to the tensor."""
 
 
+class TensorState(Protocol):
+    """What `filter_tensors` keeps between rounds. It writes to the arrays, which have a row per worker of the fleet."""
+
+    tensor_sums: Floats
+    tensor_cosines: Floats
+
+    @property
+    def aggregate_count(self) -> int:
+        """The rounds that the arrays have seen."""
+
+
 def _compute_norms(sketches: Floats) -> Doubles:
     return np.sqrt(compute_inner_products(sketches, sketches))
 
@@ -59,7 +71,7 @@ def _compute_max_fractions(sums: Floats, steps: Floats, limits: Doubles) -> Doub
     return fractions
 
 
-def _update_cosines(state: FilterState, workers: Indices, deviations: Floats) -> Doubles:
+def _update_cosines(state: TensorState, workers: Indices, deviations: Floats) -> Doubles:
     """Advances and returns the moving average of each deviation's cosine with the sum of the earlier ones."""
     sums, averages = state.tensor_sums[workers], state.tensor_cosines
     cosines = compute_inner_products(sums, deviations) / (_compute_norms(sums) * _compute_norms(deviations) + 1e-4)
@@ -68,7 +80,7 @@ def _update_cosines(state: FilterState, workers: Indices, deviations: Floats) ->
 
 
 def filter_tensors(
-    state: FilterState, inputs: RuleInputs, clip_factors: Doubles, coverage: Doubles, trust: Doubles, group_size: int
+    state: TensorState, inputs: RuleInputs, clip_factors: Doubles, coverage: Doubles, trust: Doubles, group_size: int
 ) -> Doubles:
     """Returns a factor on `trust` by [contribution, tensor], and adds the admitted deviations to `state`.
 
@@ -103,4 +115,10 @@ def filter_tensors(
     fractions = np.where(is_noise, 1, _compute_max_fractions(sums[workers], deviations, limits))
     sums[workers] += fractions.astype(np.float32)[:, :, None] * deviations
     factors: Doubles = np.maximum(np.minimum(fractions**2 * fractions, ceilings)[:, sum_indices], _MIN_TRUST)
+    return factors
+
+
+def normalize_tensor_trust(tensor_trust: Doubles, shares: Doubles) -> Doubles:
+    """Returns `tensor_trust`, scaled so that the other workers take over the weight that a worker loses in a tensor."""
+    factors: Doubles = tensor_trust * shares.sum() / multiply_arrays(shares, tensor_trust)
     return factors
