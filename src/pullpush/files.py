@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -87,12 +87,24 @@ def write_durably(path: Path, pieces: Sequence[Bytes | bytes], mode: int = 0o666
     sync_directory(path.parent)
 
 
-def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
-    """Writes the pieces durably, followed by their BLAKE3 digest."""
+def write_in_place(path: Path, pieces: Iterable[Bytes | bytes]) -> None:
+    """Overwrites `path` without fsync. Unlike a rename, this costs no disk write for each version."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.writelines(np.frombuffer(piece, np.uint8).data for piece in pieces)
+        file.truncate()
+
+
+def append_digest(pieces: Sequence[Bytes | bytes]) -> list[Bytes | bytes]:
+    """Returns the pieces and their BLAKE3 digest, which is the content that `read_checked` expects."""
     digest = blake3()
     for piece in pieces:
         digest.update(np.frombuffer(piece, np.uint8).data)
-    write_durably(path, [*pieces, digest.digest()])
+    return [*pieces, digest.digest()]
+
+
+def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+    """Writes the pieces durably, followed by their BLAKE3 digest."""
+    write_durably(path, append_digest(pieces))
 
 
 def evict_from_page_cache(path: Path) -> None:

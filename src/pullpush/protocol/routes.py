@@ -92,6 +92,9 @@ CONTRIBUTE = Route("contribute", _WORKER)
 CANDIDATE = Route("candidate", ("worker", "replica"))
 CACHED_AGGREGATE = Route("aggregate", _WORKER)
 CACHED_SNAPSHOT = Route("snapshot", _WORKER)
+STORE_CORRECTION = Route("store-correction", _WORKER)
+CORRECTION_ROUND = MessageRoute[None, int]("correction-round", _WORKER)
+CORRECTION = Route("correction", _WORKER)
 
 # Replicas
 INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)

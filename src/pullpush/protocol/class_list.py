@@ -1,0 +1,43 @@
+"""The label index of each class name, which all workers of a run must agree on. See journal/class-lists.md."""
+
+from collections.abc import Iterable
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec import Meta, Struct
+
+from pullpush.files import compute_hash
+
+MAX_CLASS_COUNT = 4096
+MAX_NAME_BYTES = 100
+MAX_CLASS_LIST_BYTES = MAX_CLASS_COUNT * 128
+"""Bounds the encoded message."""
+
+
+class ClassEntry(NamedTuple):
+    """A label index and one of its names. A name can have several indices too, as `crane` has in ImageNet."""
+
+    label: int
+    name: Annotated[str, Meta(max_length=MAX_NAME_BYTES)]
+
+
+class ClassList(Struct, frozen=True):
+    """One worker's classes."""
+
+    entries: Annotated[tuple[ClassEntry, ...], Meta(max_length=MAX_CLASS_COUNT)]
+    """Sorted. Entries beyond the limits are left out."""
+    count: int
+    digest: Annotated[str, Meta(max_length=64)]
+    """Like `count`, it covers all entries."""
+
+    @classmethod
+    def from_entries(cls, entries: Iterable[tuple[int, str]]) -> "ClassList":
+        """Returns the list of these label indices and names. A name may hold the surrogates of a file name."""
+        unique = sorted({ClassEntry(label, name.encode(errors="backslashreplace").decode()) for label, name in entries})
+        short = [entry for entry in unique if len(entry.name.encode()) <= MAX_NAME_BYTES]
+        return cls(tuple(short[:MAX_CLASS_COUNT]), len(unique), compute_hash(msgspec.msgpack.encode(unique)))
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether `entries` leaves nothing out."""
+        return len(self.entries) == self.count
