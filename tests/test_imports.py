@@ -10,7 +10,7 @@ import pytest
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "pullpush"
 LAYERS = [
-    *("algorithm", "config_error_file", "errors", "exit_codes", "logs", "files", "concurrency", "config"),
+    *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "concurrency", "config"),
     *("protocol", "transport", "storage", "server", "worker", "client", "inspection", "launcher", "demo", "cli"),
 ]
 """A module may import from its own layer and from earlier ones."""

@@ -1,9 +1,11 @@
 """Local SGD with pull-push consensus, robust sharded aggregation and replicated, ordered commits."""
 
+import atexit
 import importlib
 from typing import TYPE_CHECKING, Any
 
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RunFailedError, UnavailableError
+from pullpush.worker_status import record_exit
 
 if TYPE_CHECKING:
     from pullpush.client import Client
@@ -28,6 +30,8 @@ __all__ = [
     "load_worker_config",
     "save_model",
 ]
+
+atexit.register(record_exit)
 
 # Imported on first use, so that servers and the client never load torch.
 _MODULES = {

@@ -1,7 +1,5 @@
 """The exceptions that pullpush raises. Each message names the cause."""
 
-from pullpush.config_error_file import record_config_error
-
 
 class PullPushError(Exception):
     """Base class."""
@@ -10,9 +8,9 @@ class PullPushError(Exception):
 class ConfigError(PullPushError):
     """The cluster file, the credentials or the model cannot be used as given."""
 
-    def __init__(self, *arguments: object) -> None:
-        super().__init__(*arguments)
-        record_config_error(str(self))
+
+class EmptyShardError(ConfigError):
+    """A worker's loader has no batch. Unlike other ConfigErrors, it concerns one worker's data and not the script."""
 
 
 class UnavailableError(PullPushError):
@@ -38,6 +36,14 @@ class RefusedError(PullPushError):
 
 class CrashLoopError(PullPushError):
     """So many processes keep exiting that the run cannot make progress."""
+
+
+class EarlyExitError(CrashLoopError):
+    """A training script exited with code 0 before it had the final model."""
+
+
+class PostProcessingError(PullPushError):
+    """The run has finished, but a training script failed after that."""
 
 
 class OverdueError(PullPushError):

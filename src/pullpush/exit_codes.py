@@ -6,6 +6,7 @@ from pullpush.errors import (
     DegradedRunError,
     IntegrityError,
     OverdueError,
+    PostProcessingError,
     RunFailedError,
     UnavailableError,
 )
@@ -18,6 +19,7 @@ _EXIT_CODES: dict[type[Exception], int] = {
     CrashLoopError: 6,
     OverdueError: 7,
     DegradedRunError: 8,
+    PostProcessingError: 10,
 }
 
 

@@ -79,4 +79,4 @@ def test_workers_fails_if_its_scripts_leave_a_run_that_needs_them(tmp_path):
     with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5)) as cluster:
         wait_for_round_zero(cluster)
         result = run_pullpush("workers", cluster.config.path, "--", sys.executable, "-c", "", expected_code=6)
-    assert "exited with code 0 before the run ended" in result.stderr
+    assert "worker-0 exited with code 0 before the final model" in result.stderr

@@ -1,4 +1,4 @@
-"""`workers` exits with 0 only if the run does not need its scripts."""
+"""WRONG-87: a script that exits before the final model is an error, unless the operator allows it."""
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -8,57 +8,59 @@ import pytest
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
-from pullpush.errors import CrashLoopError, UnavailableError
+from pullpush.errors import EarlyExitError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
-from pullpush.server.coordinator.exited_workers import ExitedWorkers
-from tests.cli.commands import wait_until
-from tests.cli.test_deployed_outcomes import wait_for_round_zero
+from tests.cli.commands import run_pullpush, wait_until
 from tests.cli.test_host_outcomes import SCRIPT, TENSORS, assign_hosts
 from tests.inspection.histories import truncate_history
 
+LEAVING_SCRIPT = """
+import os, sys, numpy, pullpush
+if os.environ["RANK"] == "1":
+    exec(sys.argv[1])
+    sys.exit(0)
+with pullpush.ArrayWorker({"weight": numpy.zeros(3, "f")}) as worker:
+    while current := worker.begin_round():
+        worker.finish_round(current.local_steps, 1.0)
+"""
 
-def test_early_exit_that_no_leader_confirms_is_no_success(tmp_path, monkeypatch):
-    """WRONG-87"""
-    monkeypatch.setattr(leader_probe, "_LEAVE_TIMEOUT_SECONDS", 0.1)
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5)) as cluster:
-        config = assign_hosts(cluster, "a")
-        cluster.stop()
-        with pytest.raises(UnavailableError, match="no leader said"):
-            run_workers(config, "a", ["true"])
 
-
-def test_worker_that_returned_counts_after_a_restart_of_the_coordinators(tmp_path):
-    """WRONG-87"""
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
+@pytest.mark.parametrize("has_leader", [False, True])
+def test_early_exit_fails_whatever_the_servers_know(tmp_path, has_leader):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=1), worker_count=3) as cluster:
         config = assign_hosts(cluster, "abc")
-        names = [server.name for server in config.get_servers("coordinator")]
-        run_workers(config, "a", ["true"])
-        assert any(ExitedWorkers(config, name).indices for name in names)
-        with pullpush.ArrayWorker(TENSORS, config.path, index=0):
-            wait_until(lambda: not any(ExitedWorkers(config, name).indices for name in names))
-        cluster.stop()
-        cluster.start()
-        wait_for_round_zero(cluster)
-        run_workers(config, "b", ["true"])
+        if not has_leader:
+            cluster.stop()
+        arguments = ["workers", config.path, "--host", "a"]
+        assert "--allow-early-exit" in run_pullpush(*arguments, "--", "true", expected_code=6).stderr
+        run_pullpush(*arguments, "--allow-early-exit", "--", "true")
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-87: coordinators do not replicate the exited workers")
-def test_exit_counts_after_the_coordinators_have_lost_their_files(tmp_path):
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
-        config = assign_hosts(cluster, "abc")
-        run_workers(config, "a", ["true"])
-        cluster.stop()
-        for path in config.resolve_path(config.run.data_directory).glob("*.exited-workers"):
-            path.unlink()
-        cluster.start()
-        wait_for_round_zero(cluster)
-        with pytest.raises(CrashLoopError, match="leaves 1 workers for a quorum of 2"):
-            run_workers(config, "b", ["true"])
+@pytest.mark.parametrize("statement", ["pass", "pullpush.ArrayWorker({'weight': numpy.zeros(3, 'f')}).close()"])
+def test_early_exit_fails_although_the_other_workers_finish_the_run(tmp_path, statement):
+    run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
+    with start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
+        config = assign_hosts(cluster, "aa")
+        with pytest.raises(EarlyExitError, match="worker-1 exited with code 0 before the final model"):
+            run_workers(config, "a", [sys.executable, "-c", LEAVING_SCRIPT, statement])
+
+
+@pytest.mark.parametrize(("options", "expected_code"), [([], 6), (["--allow-early-exit"], 0)])
+def test_local_run_exports_its_model_and_reports_an_early_exit(tmp_path, options, expected_code):
+    options = ["--workers", 2, "--quorum", 1, "--rounds", 1, "--no-etcd", "--output-directory", tmp_path, *options]
+    result = run_pullpush("run", *options, sys.executable, "-c", LEAVING_SCRIPT, "pass", expected_code=expected_code)
+    assert "Model:" in result.stdout and (tmp_path / "model.safetensors").exists()
+
+
+def test_wrapper_that_hides_the_status_file_is_no_early_exit(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=1)) as cluster:
+        command = ["env", "-u", "PULLPUSH_STATUS_FILE", sys.executable, "-c", LEAVING_SCRIPT]
+        run_pullpush("workers", cluster.config.path, "--", *command)
 
 
 @pytest.mark.parametrize(
-    "before_stop", ["pass", "import pullpush.config_error_file as file; file.record_final_round()"]
+    "before_stop", ["pass", "pullpush.worker_status.record_start(); pullpush.worker_status.record_final_model()"]
 )
 def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_path, monkeypatch, before_stop):
     """WRONG-200"""
@@ -85,5 +87,5 @@ def test_run_is_unfinished_again_after_a_resume_gives_up_its_final_round(tmp_pat
             wait_until(lambda: any("given up the final round" in event for event in events), 60)
         finally:
             (tmp_path / "stopped").touch()
-        with pytest.raises(CrashLoopError, match="leaves 0 workers"):
+        with pytest.raises(EarlyExitError, match="before the final model"):
             result.result()

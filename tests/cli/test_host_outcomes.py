@@ -11,10 +11,10 @@ from msgspec.structs import replace
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings, WorkerGroup
-from pullpush.config_error_file import WAITING_SUFFIX
-from pullpush.errors import CrashLoopError, OverdueError
+from pullpush.errors import PostProcessingError, UnavailableError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
+from pullpush.launcher.script_monitor import ScriptPolicy
 from pullpush.worker.environment import select_worker_state_directory
 from tests.cli.commands import wait_until
 from tests.cli.test_deployed_outcomes import wait_for_round_zero
@@ -44,33 +44,6 @@ def assign_hosts(cluster, hosts):
     return Config.load(cluster.config.path)
 
 
-@pytest.mark.parametrize("has_restart", [False, True])
-def test_host_whose_exit_leaves_no_quorum_fails_after_another_has_left(tmp_path, has_restart):
-    """WRONG-87"""
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
-        config = assign_hosts(cluster, "abc")
-        run_workers(config, "a", ["true"])
-        pullpush.ArrayWorker(TENSORS, config.path, index=0).close()  # It returns, and may only have crashed now.
-        run_workers(config, "b", ["true"])
-        if has_restart:
-            cluster.stop()
-            cluster.start()
-            wait_for_round_zero(cluster)
-        with pytest.raises(CrashLoopError, match="leaves 1 workers for a quorum of 2"):
-            run_workers(config, "c", ["true"])
-
-
-@pytest.mark.parametrize(("hosts", "revoked_index"), [("abc", 2), ("aab", 0)])
-def test_early_exit_counts_the_revocations_of_the_run(tmp_path, hosts, revoked_index):
-    """WRONG-87"""
-    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=5, quorum=2), worker_count=3) as cluster:
-        config = assign_hosts(cluster, hosts)
-        with pullpush.Client(config.path) as client:
-            client.revoke(revoked_index)
-        with pytest.raises(CrashLoopError, match="leaves 1 workers for a quorum of 2"):
-            run_workers(config, "a", ["true"])
-
-
 @pytest.mark.parametrize(
     ("before_stop", "after_stop", "is_overdue"),
     [
@@ -94,7 +67,7 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(
     with ThreadPoolExecutor() as executor, start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
         config = assign_hosts(cluster, "ab")
         command = [sys.executable, "-c", SCRIPT, str(tmp_path), before_stop, after_stop]
-        result = executor.submit(run_workers, config, "b", command)
+        result = executor.submit(run_workers, config, "b", command, ScriptPolicy(allow_early_exit=True))
         try:
             wait_until((tmp_path / "started").exists)
             with pullpush.ArrayWorker(TENSORS, config.path, index=0) as worker:
@@ -102,16 +75,17 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(
             wait_until(lambda: "the run has finished" in events, 60)
             cluster.stop()
             if is_overdue:
-                if "worker" in after_stop:  # After finish_by, a script that is not waiting yet would give OverdueError.
+                if "worker" in after_stop:  # After finish_by, a script that is not waiting yet would be an error.
                     (tmp_path / "stopped").touch()
                     wait_until((tmp_path / "worked").exists)
-                    wait_until((select_worker_state_directory(config) / f"worker-1{WAITING_SUFFIX}").exists)
+                    status_path = select_worker_state_directory(config) / "worker-1.status"
+                    wait_until(lambda: '"waiting"' in status_path.read_text())
                 replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
             monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
         finally:
             (tmp_path / "stopped").touch()
         if after_stop == "time.sleep(60)":
-            with pytest.raises(OverdueError, match="the run has finished, but worker-1 was ended"):
+            with pytest.raises(PostProcessingError, match="the run has finished, but worker-1 was ended"):
                 result.result()
             return
         result.result()
@@ -119,8 +93,8 @@ def test_host_without_the_final_model_knows_that_the_run_has_finished(
     assert (tmp_path / "completed").exists() == (after_stop == "pass")
 
 
-@pytest.mark.xfail(strict=True, raises=OverdueError, reason="WRONG-80: only the stopped servers know the outcome")
 def test_host_that_reaches_no_server_after_the_final_round_reports_no_missed_deadline(tmp_path, monkeypatch):
+    """WRONG-80"""
     run = RunSettings(rounds=1, quorum=1, deadline_seconds=0.1)
     with start_array_cluster(tmp_path, TENSORS, run, worker_count=2) as cluster:
         config = assign_hosts(cluster, "ab")
@@ -129,4 +103,5 @@ def test_host_that_reaches_no_server_after_the_final_round_reports_no_missed_dea
         cluster.stop()
         replace(config.document, run=replace(config.run, finish_by=datetime.now(UTC))).save(config.path)
         monkeypatch.setattr(leader_probe, "OVERDUE_INTERVAL_SECONDS", 0)
-        run_workers(config, "b", [sys.executable, "-c", SCRIPT, str(tmp_path), "create_worker()", "pass"])
+        with pytest.raises(UnavailableError, match=r"no leader said .* whether the run has finished"):
+            run_workers(config, "b", [sys.executable, "-c", SCRIPT, str(tmp_path), "create_worker()", "pass"])

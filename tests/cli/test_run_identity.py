@@ -21,7 +21,6 @@ from pullpush.inspection.outcome import check_run_outcome
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.launcher.local.model_similarity import is_resampled
 from pullpush.storage.failure_file import write_failure_file
 from pullpush.storage.model_file import load_model
 from pullpush.storage.store import Store
@@ -35,30 +34,22 @@ import time
 import numpy as np
 import pullpush
 
-with pullpush.ArrayWorker({{"body": np.full(4, {value}, "f"), "head": np.random.rand(4).astype("f")}}) as worker:
+with pullpush.ArrayWorker({{"body": np.full(4, {value}, "f"), "head": np.ones(4, "f")}}) as worker:
     while current := worker.begin_round():
         if current.number == {failing_round}:
             raise pullpush.ConfigError("the script is wrong")
         worker.finish_round(1, 1.0)
 time.sleep({exit_seconds})
 """
-CHECKPOINT_SCRIPT = """
+BLOCKING_SCRIPT = """
 import os, time
 import numpy as np
 import pullpush
 
-path = "checkpoint.npy"
-generator = np.random.default_rng(int(os.environ.get("JOB_ID", 0)))
-initial = generator.standard_normal((40, 25), "f")
-with pullpush.ArrayWorker({"weight": np.load(path) if os.path.exists(path) else initial}) as worker:
+with pullpush.ArrayWorker({"weight": np.zeros(4, "f")}) as worker:
     while current := worker.begin_round():
         if current.number == 2 and os.environ.get("BLOCK"):
             time.sleep(600)
-        weight = worker.tensors["weight"]
-        weight += 0.5 * generator.standard_normal((40, 25), "f")
-        np.save(path, weight)
-        if current.number == 3:
-            pass
         worker.finish_round(1, 1.0)
 """
 RUN_ARGUMENTS = ["run", "--workers", 1, "--rounds", 3, "--local-steps", 1, "--no-etcd", "--json", SCRIPT[0], "train.py"]
@@ -83,15 +74,6 @@ def test_corrected_script_does_not_resume_from_the_initial_model_of_the_refused_
     directory = tmp_path / json.loads(run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stdout)["output_directory"]
     np.testing.assert_allclose(load_model(directory / "model.safetensors")[0]["body"], 7)
     assert max(Store(path).find_last_round() for path in directory.glob("untrained-*/data/replica-*")) == 0
-
-
-def test_trained_run_resumes_with_an_edited_script_unless_that_changes_the_initial_values(tmp_path):
-    write_script(tmp_path, failing_round=2)
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    write_script(tmp_path, value=7)
-    assert "gives 'body' other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-    write_script(tmp_path)
-    assert "after round 1" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
 
 
 def test_run_that_was_interrupted_before_its_export_is_exported_by_the_same_command(tmp_path):
@@ -166,20 +148,9 @@ def test_failure_stands_until_a_later_round_commits(tmp_path, monkeypatch):
             assert client.get_failure() is None
 
 
-def test_trained_run_refuses_other_initial_values_from_an_imported_module(tmp_path):
-    write_script(tmp_path, value='__import__("weights").VALUE', failing_round=2)
-    (tmp_path / "weights.py").write_text("VALUE = 0")
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    (tmp_path / "weights.py").write_text("VALUE = 7.0")
-    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-    (next(tmp_path.glob("runs/*")) / "initial.safetensors").unlink()  # as the message advises
-    write_script(tmp_path, value='__import__("weights").VALUE')
-    assert "after round 1" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
-
-
 @pytest.mark.parametrize("is_mount_point", [False, True])
 def test_run_whose_data_directory_is_not_mounted_is_refused(tmp_path, is_mount_point):
-    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT)
+    (tmp_path / "train.py").write_text(BLOCKING_SCRIPT)
     with start_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=os.environ | {"BLOCK": "1"}) as launcher:
         directory = wait_until(lambda: next(tmp_path.glob("runs/*/launch.json"), None)).parent
         wait_until(lambda: json.loads((directory / "launch.json").read_text())["has_trained"])
@@ -191,38 +162,6 @@ def test_run_whose_data_directory_is_not_mounted_is_refused(tmp_path, is_mount_p
     assert "mount or restore" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
     (tmp_path / "unmounted").replace(directory / "data")
     assert "Resuming the run" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
-
-
-def test_script_that_loads_its_checkpoint_resumes_after_an_edit(tmp_path):
-    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT.replace("pass", "raise pullpush.ConfigError('a bug')"))
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    (tmp_path / "train.py").write_text(CHECKPOINT_SCRIPT)
-    checkpoint = np.load(tmp_path / "checkpoint.npy")
-    # Unrelated values are within the distance of four of this run's steps too.
-    np.save(tmp_path / "checkpoint.npy", checkpoint[::-1])
-    assert "no checkpoint of it" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-    np.save(tmp_path / "checkpoint.npy", checkpoint)
-    assert "after round 2" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
-
-
-def test_unedited_script_resumes_with_another_seed_but_not_with_other_weights(tmp_path):
-    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("0.5 *", "0.001 *")
-    (tmp_path / "train.py").write_text(script.replace("pass", "raise pullpush.ConfigError('a bug')"))
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    environment = os.environ | {"JOB_ID": "1"}
-    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=environment, expected_code=2).stderr
-    initial = load_model(next(tmp_path.glob("runs/*/initial.safetensors")))[0]["weight"]
-    for weights in (initial + 0.1 * initial[::-1], 2 * initial[::-1]):  # fine-tuned, and unrelated
-        np.save(tmp_path / "checkpoint.npy", weights)
-        assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-
-
-def test_unedited_script_without_a_matrix_resumes_with_another_seed(tmp_path):
-    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("(40, 25)", "1000")
-    (tmp_path / "train.py").write_text(script.replace("pass", "raise pullpush.ConfigError('a bug')"))
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    environment = os.environ | {"JOB_ID": "1"}
-    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, env=environment, expected_code=2).stderr
 
 
 def test_deleted_cluster_file_is_restored_from_a_bundle_as_the_refusal_advises(tmp_path, init_options):
@@ -283,56 +222,6 @@ def test_advice_to_copy_a_template_names_its_revocations(tmp_path, init_options)
     record_revocations(Config.load(path), [1])
     with pytest.raises(ConfigError, match=re.escape("set run.revoked_workers = [1] in the copy")):
         run_command("init", tmp_path / "next-night", "--template", path)
-
-
-def test_checkpoint_from_a_warm_up_resumes_from_one_replica(tmp_path):
-    script = CHECKPOINT_SCRIPT.replace("0.5 *", "(0.001 if current.number == 1 else 0.1) *")
-    script = script.replace("pass", "raise pullpush.ConfigError('a bug')").replace("number == 3", "number == 2")
-    (tmp_path / "train.py").write_text(script)
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    for store in sorted(map(Store, tmp_path.glob("runs/*/data/replica-*")), key=Store.find_last_round)[:2]:
-        shutil.rmtree(store.directory)
-    assert "a bug" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-
-
-def test_two_trained_models_of_one_recipe_are_no_change_of_seed():
-    def create_model(seed, trained_scale):
-        generator = np.random.default_rng(seed)
-        update = generator.standard_normal((128, 4)) @ generator.standard_normal((4, 32))
-        return {"weight": generator.standard_normal((128, 32)) + trained_scale * update}
-
-    assert is_resampled(create_model(0, 0), create_model(1, 0))
-    assert not is_resampled(create_model(0, 0.4), create_model(1, 0.4))
-
-
-def test_replaced_related_weights_are_refused_after_a_single_round(tmp_path):
-    script = CHECKPOINT_SCRIPT.replace("np.save(path, weight)", "").replace("0.5 *", "0.001 *")
-    script = script.replace("pass", "raise pullpush.ConfigError('a bug')").replace("number == 3", "number == 2")
-    (tmp_path / "train.py").write_text(script)
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    initial = load_model(next(tmp_path.glob("runs/*/initial.safetensors")))[0]["weight"]
-    np.save(tmp_path / "checkpoint.npy", initial + 0.1 * initial[::-1])
-    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-
-
-def test_edit_from_fixed_to_unseeded_initial_values_is_refused(tmp_path):
-    write_script(tmp_path, failing_round=2)
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2)
-    write_script(tmp_path, value="100 + 100 * np.random.rand(4)", failing_round=2)
-    assert "other initial values" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path, expected_code=2).stderr
-
-
-def test_unedited_script_resumes_with_other_rounding_and_without_its_first_worker(tmp_path):
-    prelude = 'import os\nassert os.environ["RANK"] != os.environ.get("BROKEN_RANK")\n'
-    value = 'float(os.environ.get("VALUE", 1))'
-    script = prelude + TRAINING_SCRIPT.format(value=value, failing_round='int(os.environ["FAIL_AT"])', exit_seconds=0)
-    (tmp_path / "train.py").write_text(script)
-    arguments = ["run", "--workers", 2, "--quorum", 1, *RUN_ARGUMENTS[3:]]
-    for variables in ({"FAIL_AT": "2"}, {"FAIL_AT": "2", "VALUE": "1.000001"}):
-        result = run_pullpush(*arguments, cwd=tmp_path, env=os.environ | variables, expected_code=2)
-        assert "the script is wrong" in result.stderr
-    result = run_pullpush(*arguments, cwd=tmp_path, env=os.environ | {"FAIL_AT": "0", "BROKEN_RANK": "0"})
-    assert "Resuming without comparing" in result.stderr
 
 
 def test_last_round_that_committed_during_an_overdue_export_is_exported_with_a_later_deadline(tmp_path, monkeypatch):

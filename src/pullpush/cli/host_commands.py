@@ -7,7 +7,18 @@ from typing import Annotated
 import typer
 
 from pullpush.algorithm.settings import Rule
-from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
+from pullpush.cli.options import (
+    AllowEarlyExit,
+    AsJson,
+    ClusterFilePath,
+    Command,
+    FinishBy,
+    InitialModel,
+    Quorum,
+    Resume,
+    StepTimeoutSeconds,
+    print_result,
+)
 from pullpush.config import MAX_WORKER_COUNT, Config
 
 Host = Annotated[str | None, typer.Option(help="The host's name in the cluster file; by default that of the bundle.")]
@@ -28,6 +39,7 @@ def init(
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     template: Annotated[Path | None, typer.Option(help="An earlier run's cluster file to take the rest from.")] = None,
+    resume: Resume = False,
     as_json: AsJson = False,
 ) -> None:
     """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
@@ -41,7 +53,7 @@ def init(
     )
     is_repeated = cluster_file.exists()
     config = plan.write_or_load(cluster_file)
-    prepare_initial_model(config, command or [], initial_model)
+    prepare_initial_model(config, command or [], initial_model, resume=resume)
     bundles = write_bundles(config)
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
@@ -97,11 +109,19 @@ def server(cluster_file: ClusterFilePath, host: Host = None) -> None:
     run_servers(Config.load(cluster_file), host)
 
 
-def workers(cluster_file: ClusterFilePath, command: Command, host: Host = None) -> None:
-    """Run this host's workers until the run ends. One that dies is restarted."""
+def workers(
+    cluster_file: ClusterFilePath,
+    command: Command,
+    host: Host = None,
+    allow_early_exit: AllowEarlyExit = False,
+    step_timeout_seconds: StepTimeoutSeconds = None,
+) -> None:
+    """Run this host's workers until the run ends. One that dies or hangs is restarted."""
     from pullpush.launcher.deploy.host import run_workers
+    from pullpush.launcher.script_monitor import ScriptPolicy
 
-    run_workers(Config.load(cluster_file), host, command)
+    policy = ScriptPolicy(allow_early_exit=allow_early_exit, step_timeout_seconds=step_timeout_seconds)
+    run_workers(Config.load(cluster_file), host, command, policy)
 
 
 def stop(cluster_file: ClusterFilePath, host: Host = None, as_json: AsJson = False) -> None:

@@ -24,6 +24,21 @@ Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The
 Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
 InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
+Resume = Annotated[
+    bool, typer.Option("--resume", help="Go on with an existing run, whatever initial model the script now gives.")
+]
+AllowEarlyExit = Annotated[
+    bool, typer.Option("--allow-early-exit", help="Accept a script that exits with 0 before the final model.")
+]
+StepTimeoutSeconds = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=10**9,
+        envvar="PULLPUSH_STEP_TIMEOUT_SECONDS",
+        help="Restart a worker whose loop takes no step for this long. By default 1800 plus run.pause_seconds.",
+    ),
+]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

@@ -7,7 +7,18 @@ from typing import Annotated, Any
 import typer
 
 from pullpush.algorithm.settings import Rule
-from pullpush.cli.options import AsJson, ClusterFilePath, Command, FinishBy, InitialModel, Quorum, print_result
+from pullpush.cli.options import (
+    AllowEarlyExit,
+    AsJson,
+    ClusterFilePath,
+    Command,
+    FinishBy,
+    InitialModel,
+    Quorum,
+    Resume,
+    StepTimeoutSeconds,
+    print_result,
+)
 from pullpush.config import MAX_WORKER_COUNT
 from pullpush.inspection.outcome import check_run_outcome
 
@@ -77,11 +88,15 @@ def run(
     initial_model: InitialModel = None,
     etcd: UseEtcd = None,
     output_directory: OutputDirectory = None,
+    resume: Resume = False,
+    allow_early_exit: AllowEarlyExit = False,
+    step_timeout_seconds: StepTimeoutSeconds = None,
     as_json: AsJson = False,
 ) -> None:
     """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.local.script_run import run_script
+    from pullpush.launcher.script_monitor import ScriptPolicy
 
     options = LocalOptions(
         command_name="run",
@@ -98,7 +113,11 @@ def run(
         use_etcd=etcd,
         output_directory=output_directory,
     )
-    _print_summary(run_script(options, command), options.directory, as_json)
+    policy = ScriptPolicy(allow_early_exit=allow_early_exit, step_timeout_seconds=step_timeout_seconds)
+    result = run_script(options, command, policy, resume=resume)
+    _print_summary(result.summary, options.directory, as_json)
+    if result.script_error:
+        raise result.script_error
 
 
 def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:

@@ -18,6 +18,7 @@ from pullpush.launcher.initial_model import conform_tensors
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.processes import ManagedProcess
+from pullpush.launcher.script_monitor import ScriptPolicy
 from pullpush.storage.model_file import load_model, save_model
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
@@ -36,7 +37,7 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
     scenario = Scenario(task=task_name, seed=options.seed, attack=attack, attacker_count=attacker_count)
     task = create_task(task_name, worker_count=options.worker_count, site_count=options.site_count, seed=options.seed)
 
-    def write_initial_model(config: Config, _settings: object) -> None:
+    def write_initial_model(config: Config) -> None:
         tensors = get_tensors(task.create_model())
         specs = describe_tensors(tensors)
         arrays = convert_to_arrays(tensors)
@@ -51,7 +52,8 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
         environment = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
         log_path = run.cluster.log_directory / "workers.log"
         fleet = ManagedProcess("workers", command, log_path, environment)
-        summary = run.execute([fleet], {"attackers": list(range(attacker_count))})
+        policy = ScriptPolicy(allow_early_exit=True)  # The forks share one status file.
+        summary = run.execute([fleet], policy, {"attackers": list(range(attacker_count))}).summary
         report_path = options.directory / "report.html"
         with Client(run.config) as client:
             write_report(client, RunFiles.locate(path), report_path)

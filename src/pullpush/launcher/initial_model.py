@@ -1,8 +1,9 @@
 """Produces the model of round 0: from the user's training command, from a file, or from both."""
 
+import contextlib
 import sys
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +18,10 @@ from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays,
 from pullpush.protocol.records import Record
 from pullpush.storage.model_file import load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
-from pullpush.worker.environment import Invocation
+from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
+
+ModelWriter = Callable[[Config], None]
+"""Writes `run.initial_model`."""
 
 _NOTICE_SECONDS = 20.0
 _PROCESS_GROUP_ADVICE = (
@@ -28,15 +32,14 @@ _PROCESS_GROUP_ADVICE = (
 
 def write_initial_model(
     config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
-) -> Invocation:
+) -> None:
     """Writes `run.initial_model`. The command gives the tensors and their kinds; `warm_start` replaces the values."""
-    invocation = Invocation([], "")
     values: dict[str, Array] = {}
     specs = None
     if warm_start:
         values, specs = load_model(warm_start)
     if command:
-        (tensors, specs), invocation = _capture_model(config, command, environment or {})
+        tensors, specs = _capture_model(config, command, environment or {})
         if not warm_start:
             values = tensors
     if specs is None:
@@ -53,30 +56,66 @@ def write_initial_model(
         for spec in specs
     )
     save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
-    return invocation
 
 
-def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None) -> None:
-    """Writes `run.initial_model` if it is missing. An existing one is kept, because a run may have started from it."""
+def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None, *, resume: bool) -> None:
+    """Writes `run.initial_model` if it is missing. An existing one is kept, because a run may have started from it.
+
+    Raises ConfigError if it is not the model of `warm_start` or, unless `resume`, that of `command`.
+    """
     path = config.initial_model_path
     if not path.exists():
         if not command and not warm_start:
             raise ConfigError(f"{path} is missing; give the training command after `--`, or --initial-model")
         write_initial_model(config, command, warm_start)
-        return
-    tensors, specs = load_model(path)
-    if warm_start:
+    elif warm_start:
+        tensors, specs = load_model(path)
         values = conform_tensors(load_model(warm_start)[0], specs or describe_arrays(tensors), str(warm_start))
         if compute_model_hash(values) != compute_model_hash(tensors):
             raise ConfigError(f"{path} exists and differs from {warm_start}; start a new run in another directory")
-    if command:
-        print(f"Keeping {path}; if the model has changed, start a new run in another directory", file=sys.stderr)
+    elif command and not resume:
+        with capture_candidate(config, lambda other: write_initial_model(other, command, None)) as candidate_path:
+            if compute_initial_hash(candidate_path) != compute_initial_hash(path):
+                raise ConfigError(describe_difference(config, candidate_path, "use another directory"))
+
+
+@contextlib.contextmanager
+def capture_candidate(config: Config, write_model: ModelWriter) -> Iterator[Path]:
+    """Yields a temporary file with the model that a new run would start from."""
+    with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
+        path = Path(directory, "initial.safetensors").absolute()
+        document = replace(config.document, run=replace(config.run, initial_model=str(path)))
+        try:
+            write_model(Config(document, config.path))
+        except ConfigError as error:
+            raise ConfigError(f"{error}\nTo resume without comparing its model with round 0, pass --resume") from None
+        yield path
+
+
+def compute_initial_hash(path: Path) -> str:
+    """Returns the model hash of round 0 of a run that starts from `path`."""
+    return compute_model_hash(load_initial_model(path)[0])
+
+
+def describe_difference(config: Config, candidate_path: Path, new_run_advice: str) -> str:
+    """Returns the refusal of a command whose model is not round 0. It names the first tensor that differs."""
+    detail = ""
+    with contextlib.suppress(ConfigError):  # Round 0 is stored, so its file may have been deleted.
+        models = [load_initial_model(path)[0] for path in (candidate_path, config.initial_model_path)]
+        hashes = [{name: compute_model_hash({name: array}) for name, array in model.items()} for model in models]
+        names = (name for name in hashes[0] | hashes[1] if hashes[0].get(name) != hashes[1].get(name))
+        detail = next((f", first in {name!r}" for name in names), "")
+    return (
+        f"the script's initial model differs from round 0 of the run in {config.path.parent}{detail}. Pass --resume to "
+        "go on with that run and ignore the script's values, as for a script that has no seed or loads its own "
+        f"checkpoint; for a new run from these values, {new_run_advice}"
+    )
 
 
 def check_initial_model(config: Config, first_record: Record) -> None:
     """Raises ConfigError unless round 0 on the servers is `run.initial_model`, if this machine has that file."""
     path = config.initial_model_path
-    if path.exists() and compute_model_hash(load_initial_model(path)[0]) != first_record.commit.model_hash:
+    if path.exists() and compute_initial_hash(path) != first_record.commit.model_hash:
         raise ConfigError(
             f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
             "stop them, and copy the bundles to new directories"
@@ -110,18 +149,20 @@ def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], so
 
 def _capture_model(
     config: Config, command: Sequence[str], environment: Mapping[str, str]
-) -> tuple[tuple[dict[str, Array], tuple[TensorSpec, ...] | None], Invocation]:
+) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:
     """Runs the command as worker 0 up to the construction of its Worker, which saves the model and exits."""
     with tempfile.TemporaryDirectory(dir=config.path.parent) as directory:
         path = Path(directory) / "model.safetensors"
         variables = {**get_worker_environment(config, 0, [0]), **environment}
-        variables["PULLPUSH_INITIAL_MODEL_OUTPUT"] = str(path)
+        variables[INITIAL_MODEL_VARIABLE] = str(path)
         process = ManagedProcess("initial-model", command, config.resolve_path("logs", "initial-model.log"), variables)
-        process.collect_config_errors(Path(directory))
+        process.attach_status_file(Path(directory))
         try:
             process.start()
             if process.wait(_NOTICE_SECONDS) is None:
                 notice = f"Waiting for worker 0 to construct its Worker; its output is in {process.log_path}"
+                if config.resolve_path(config.run.data_directory).exists():
+                    notice += ". With --resume, a run resumes without this start"
                 print(notice, file=sys.stderr)
             exit_code = process.wait() or 0
         finally:
@@ -134,4 +175,4 @@ def _capture_model(
             if "env:// rendezvous" in log_tail:
                 problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
             raise ConfigError(f"{problem}\n{log_tail}".strip())
-        return load_model(path), Invocation.load(path)
+        return load_model(path)

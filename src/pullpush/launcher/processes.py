@@ -15,17 +15,9 @@ import weakref
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
-from pullpush.config_error_file import (
-    CLOSED_SUFFIX,
-    CONFIG_ERROR_FILE_VARIABLE,
-    CONTRIBUTION_SUFFIX,
-    ENDED_TOKENS_SUFFIX,
-    FINAL_ROUND_SUFFIX,
-    PID_SUFFIX,
-    TOKEN_VARIABLE,
-    WAITING_SUFFIX,
-)
 from pullpush.errors import ConfigError, WorkerConfigError
+from pullpush.launcher.status_file import StatusFile
+from pullpush.worker_status import STATUS_FILE_VARIABLE, TOKEN_VARIABLE, WorkerStatus
 
 STOP_TIMEOUT_SECONDS = 3.0
 _KILL_TIMEOUT_SECONDS = 3.0
@@ -135,7 +127,7 @@ class ManagedProcess:
         self._token: str | None = None
         self._log_offset = 0
         self._inherited_descriptors: list[int] = []
-        self._config_error_path: Path | None = None
+        self._status_file: StatusFile | None = None
 
     @property
     def pid(self) -> int:
@@ -168,10 +160,6 @@ class ManagedProcess:
     def start(self) -> None:
         """Starts the command, after killing whatever an earlier start left."""
         self.kill()
-        if self._config_error_path:
-            self._config_error_path.unlink(missing_ok=True)
-            for suffix in (CONTRIBUTION_SUFFIX, FINAL_ROUND_SUFFIX, CLOSED_SUFFIX, WAITING_SUFFIX):
-                self._config_error_path.with_suffix(suffix).unlink(missing_ok=True)
         with contextlib.ExitStack() as stack:
             log = None
             if self.log_path:
@@ -184,6 +172,8 @@ class ManagedProcess:
             stack.callback(os.close, pid_writer)
             prefix = _get_token_prefix(os.getpid())
             token = self._token = prefix + secrets.token_hex(8)
+            if self._status_file:
+                self._status_file.begin_start(token)
             self._guard = subprocess.Popen(
                 ["/bin/sh", "-c", _GUARD_SCRIPT, "guard", prefix],
                 stdin=_get_guard_pipe(),
@@ -243,19 +233,10 @@ class ManagedProcess:
         if guard:
             guard.wait()
         token, self._token = self._token, None
-        if token and self._config_error_path:  # For an orphan in another session that has yet to create its Worker.
-            with (
-                contextlib.suppress(OSError),
-                self._config_error_path.with_suffix(ENDED_TOKENS_SUFFIX).open("a") as file,
-            ):
-                print(token, file=file)
-        return {token: self._read_worker_pid()} if token else {}
-
-    def _read_worker_pid(self) -> int | None:
-        if self._config_error_path:
-            with contextlib.suppress(OSError, ValueError):
-                return int(self._config_error_path.with_suffix(PID_SUFFIX).read_text())
-        return None
+        if token and self._status_file:  # For an orphan in another session that has yet to create its Worker.
+            self._status_file.end_start()
+        status = self.read_status()
+        return {token: status.pid if status else None} if token else {}
 
     def read_log_tail(self, line_count: int = 15) -> str:
         """Returns the last lines that the latest start wrote to the log, for error messages."""
@@ -267,39 +248,28 @@ class ManagedProcess:
             lines = file.read().decode(errors="replace").splitlines()[-line_count:]
         return "\n".join([f"The end of {self.log_path}:", *(f"  {line}" for line in lines)]) if lines else ""
 
-    def collect_config_errors(self, directory: Path) -> None:
-        """Makes every later start record its ConfigError in `directory`, for `read_config_error`."""
+    def attach_status_file(self, directory: Path) -> None:
+        """Makes every later start report its state in a file in `directory`, for `read_status`."""
         directory.mkdir(parents=True, exist_ok=True)
-        self._config_error_path = directory / f"{self.name}.error"
-        with contextlib.suppress(OSError):  # The processes of an earlier launcher ended with it.
-            self._config_error_path.with_suffix(ENDED_TOKENS_SUFFIX).unlink()
-        self.environment[CONFIG_ERROR_FILE_VARIABLE] = str(self._config_error_path)
+        self._status_file = StatusFile(directory / f"{self.name}.status")
+        self.environment[STATUS_FILE_VARIABLE] = str(self._status_file.path.absolute())
+
+    def read_status(self) -> WorkerStatus | None:
+        """Returns the status of the latest start, or None if it has no status file."""
+        return self._status_file.read_status() if self._status_file else None
+
+    def read_heartbeat(self) -> int | None:
+        """Returns a value that changes while the latest start makes progress."""
+        return self._status_file.read_heartbeat() if self._status_file else None
 
     def has_contributed(self) -> bool:
-        """Returns whether a round includes work of the latest start. Requires `collect_config_errors`."""
-        return self._has_marker_file(CONTRIBUTION_SUFFIX)
-
-    def has_final_model(self) -> bool:
-        """Returns whether the latest start has verified the final round. Requires `collect_config_errors`."""
-        return self._has_marker_file(FINAL_ROUND_SUFFIX)
-
-    def may_need_servers(self) -> bool:
-        """Returns whether the command runs, and has neither the final model nor a closed Worker."""
-        return self.get_exit_code() is None and not (self.has_final_model() or self._has_marker_file(CLOSED_SUFFIX))
-
-    def is_waiting(self) -> bool:
-        """Returns whether the latest start is in a call of its Worker that blocks while the servers are down."""
-        return self._has_marker_file(WAITING_SUFFIX)
-
-    def _has_marker_file(self, suffix: str) -> bool:
-        return self._config_error_path is not None and self._config_error_path.with_suffix(suffix).exists()
+        """Returns whether a round includes work of the latest start."""
+        return (status := self.read_status()) is not None and status.has_contributed
 
     def read_config_error(self) -> str | None:
         """Returns the message of the ConfigError with which the latest start exited. A signal is another cause."""
-        exit_code = self.get_exit_code()
-        if exit_code is None or exit_code <= 0 or not (self._config_error_path and self._config_error_path.exists()):
-            return None
-        return self._config_error_path.read_text("utf-8")
+        status = self.read_status() if (self.get_exit_code() or 0) > 0 else None
+        return status.config_error if status else None
 
     def check_config_error(self) -> None:
         """Raises WorkerConfigError if the latest start exited with a ConfigError."""

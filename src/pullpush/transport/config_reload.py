@@ -5,7 +5,6 @@ import logging
 from collections.abc import AsyncIterator, Callable
 
 from pullpush.config import Config
-from pullpush.config_error_file import suspend_recording
 from pullpush.errors import ConfigError
 from pullpush.protocol.records import get_fixed_settings
 
@@ -26,8 +25,7 @@ async def watch_cluster_file(
             version = status.st_ino, status.st_size, status.st_mtime_ns
             if version == loaded_version:
                 continue
-            with suspend_recording():
-                config = _reload_config(config) if are_settings_fixed() else Config.load(config.path)
+            config = _reload_config(config) if are_settings_fixed() else Config.load(config.path)
         except (OSError, ConfigError) as error:  # The next poll reads the file again, since a read can fail by itself.
             if str(error) != logged_error:
                 _logger.warning("ignoring the changed cluster file: %s", error)

@@ -1,5 +1,6 @@
 """The worker's round loop on flat NumPy arrays. Read `ArrayWorker.finish_round` first."""
 
+import asyncio
 import operator
 import os
 import secrets
@@ -7,7 +8,6 @@ import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from os import PathLike
-from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
@@ -15,14 +15,7 @@ import numpy as np
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
-from pullpush.concurrency import LoopThread
-from pullpush.config_error_file import (
-    record_close,
-    record_contribution,
-    record_final_round,
-    record_wait,
-    record_worker_pid,
-)
+from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -35,7 +28,6 @@ from pullpush.worker.connection import Connection
 from pullpush.worker.correction_files import CorrectionFiles
 from pullpush.worker.environment import (
     INITIAL_MODEL_VARIABLE,
-    Invocation,
     load_worker_config,
     resolve_worker_index,
     select_worker_state_directory,
@@ -46,6 +38,17 @@ from pullpush.worker.statistics_file import StatisticsFile
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
 from pullpush.worker.views import ViewDict
+from pullpush.worker_status import (
+    HEARTBEAT_SECONDS,
+    record_contribution,
+    record_error,
+    record_final_model,
+    record_liveness,
+    record_phase,
+    record_progress,
+    record_start,
+    record_wait,
+)
 
 _VECTOR_NAMES = ("parameters", "start", "correction")
 
@@ -73,6 +76,12 @@ class Outcome:
     reason: str | None = None
 
 
+async def _send_heartbeats() -> None:
+    while True:
+        await asyncio.sleep(HEARTBEAT_SECONDS)
+        record_liveness()
+
+
 class ArrayWorker:
     """Takes part in a run with a model given as NumPy arrays. The constructor blocks until the run is reachable.
 
@@ -81,7 +90,7 @@ class ArrayWorker:
     Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory.
     """
 
-    @record_wait()
+    @record_wait("idle")
     def __init__(
         self,
         tensors: Mapping[str, Array],
@@ -93,9 +102,8 @@ class ArrayWorker:
         specs = tuple(specs or describe_arrays(tensors))
         if path := os.environ.get(INITIAL_MODEL_VARIABLE):
             save_model(path, tensors, specs)
-            Invocation.save_current(Path(path))
             raise SystemExit(0)
-        record_worker_pid()
+        record_start()
         self.config = load_worker_config(cluster_file)
         self.index = resolve_worker_index(self.config, index)
         self.milestones: dict[str, float] = {}
@@ -137,15 +145,16 @@ class ArrayWorker:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        record_error(error)
         self.close()
 
     def close(self) -> None:
         """Leaves the run. The others continue without this worker."""
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
-        record_close()
+        record_phase("closed")
 
-    @record_wait()
+    @record_wait("training")
     def begin_round(self) -> Round | None:
         """Sets `tensors` to the start of the open round and returns it. Raises RunFailedError if the run failed.
 
@@ -165,7 +174,7 @@ class ArrayWorker:
             self._correction_files.remove_files()
             self.statistics_file.remove_files()
             self.rates_file.remove_files()
-            record_final_round()
+            record_final_model()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
@@ -184,13 +193,14 @@ class ArrayWorker:
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
+        record_progress()
         self._pauses.record_steps(step_count, time.monotonic())
         if step_count >= self._local_steps or self._is_superseded():
             return True
         due_at = self._pauses.extend_deadline(self._connection.due_at)
         return self._timer.is_upload_due(due_at) and step_count >= self._min_local_steps
 
-    @record_wait()
+    @record_wait("training")
     def finish_round(
         self, step_count: int, learning_rate_sums: float | Mapping[str, float], *, schedule_digest: str = ""
     ) -> Outcome:
@@ -244,7 +254,7 @@ class ArrayWorker:
         self.milestones["committed"] = self._connection.opened_at
         self.milestones["verified"] = time.monotonic()
         if self.verified_commit.is_final:  # A loop that counts its rounds does not call `begin_round` again.
-            record_final_round()
+            record_final_model()
 
         # Report: the leader stores these durations with the round's timings.
         verified_round = self.verified_commit.round
@@ -262,6 +272,7 @@ class ArrayWorker:
         return Outcome(False, refusal or "late")
 
     async def _create_connection(self) -> Connection:
+        start_task(_send_heartbeats())
         return Connection(self.config, self.index)
 
     def _set_gain_factor(self, membership: Membership) -> None:

@@ -1,12 +1,9 @@
 """What a launcher passes to a worker process in environment variables, and where workers keep their files."""
 
 import contextlib
-import json
 import os
-import sys
 from os import PathLike
 from pathlib import Path
-from typing import NamedTuple
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
@@ -16,29 +13,6 @@ CLUSTER_FILE_VARIABLE = "PULLPUSH_CLUSTER_FILE"
 WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"
 INITIAL_MODEL_VARIABLE = "PULLPUSH_INITIAL_MODEL_OUTPUT"
 FALLBACK_DIRECTORY_NAME = "data"
-_INVOCATION_SUFFIX = ".invocation.json"
-
-
-class Invocation(NamedTuple):
-    """How the interpreter that saved an initial model was started, after any wrapper."""
-
-    arguments: list[str]
-    python_path: str
-
-    @classmethod
-    def save_current(cls, model_path: Path) -> None:
-        """Writes this process's invocation beside `model_path`."""
-        python_path = os.environ.get("PYTHONPATH", "")
-        with contextlib.suppress(OSError):  # Unlike `os.environ`, this has no assignment of the script itself.
-            entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-            python_path = dict(entry.partition("=")[::2] for entry in entries).get("PYTHONPATH", "")
-        model_path.with_suffix(_INVOCATION_SUFFIX).write_text(json.dumps(cls(sys.orig_argv[1:], python_path)))
-
-    @classmethod
-    def load(cls, model_path: Path) -> "Invocation":
-        """Returns an empty invocation if the script imported an earlier release."""
-        path = model_path.with_suffix(_INVOCATION_SUFFIX)
-        return cls(*json.loads(path.read_text())) if path.exists() else cls([], "")
 
 
 def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Config:

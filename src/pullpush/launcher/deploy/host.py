@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import ConfigError, OverdueError, PullPushError, WorkerConfigError
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
@@ -19,17 +19,18 @@ from pullpush.launcher.deploy.bundles import (
     list_server_credentials,
     list_worker_credentials,
 )
-from pullpush.launcher.deploy.leader_probe import CoordinatorLink, OverdueMonitor, is_worker_needed
+from pullpush.launcher.deploy.leader_probe import CoordinatorLink
 from pullpush.launcher.deploy.lock_references import list_lock_references, publish_lock_reference
+from pullpush.launcher.deploy.worker_watch import WorkerWatch
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
+from pullpush.launcher.script_monitor import DEFAULT_POLICY, ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.launcher.topology import (
     create_server_process,
     create_worker_processes,
     get_worker_indices,
-    get_worker_name,
 )
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
@@ -92,81 +93,31 @@ def run_servers(config: Config, host: str | None) -> None:
             marker.mark_directories()
 
 
-def run_workers(config: Config, host: str | None, command: Sequence[str]) -> None:
-    """Returns when every worker has exited with code 0, was revoked, or has failed after the final round.
+def run_workers(
+    config: Config, host: str | None, command: Sequence[str], policy: ScriptPolicy = DEFAULT_POLICY
+) -> None:
+    """Returns when every worker has exited, and `WorkerWatch` finds no error in how they did.
 
-    Raises RunFailedError if the run has failed, OverdueError if it is stalled after `run.finish_by`, and CrashLoopError
-    if all workers that remain keep failing. A worker that exits with a ConfigError is not restarted; the others go on,
-    and WorkerConfigError is raised once they have ended.
+    Raises RunFailedError if the run has failed, and CrashLoopError if all workers that remain keep failing.
     """
     host = select_host(config, host)
     if not (indices := get_admitted_indices(config).get(host)):
         raise ConfigError(f"{config.path} has no worker on {host}")
     _check_worker_credentials(config, host, indices)
-    indices_by_name = {get_worker_name(index): index for index in indices}
     # Revoked workers keep their LOCAL_RANK, so that no other worker moves to their device.
-    all_processes = create_worker_processes(config, get_worker_indices(config)[host], command, None)
-    processes = {process.name: process for process in all_processes if process.name in indices_by_name}
-    config_errors: list[WorkerConfigError] = []
-    overdue_monitor = OverdueMonitor(config.path, indices)
-
-    def has_finished() -> bool:
-        has_final_model = any(process.has_final_model() for process in processes.values())
-        return link.is_run_finished or (has_final_model and not link.is_final_round_given_up)
-
-    def should_restart(name: str) -> bool:
-        try:
-            processes[name].check_config_error()
-        except WorkerConfigError as error:
-            log_event(f"{error}; it is not restarted", "error")
-            config_errors.append(error)
-            return False
-        link.check_failure()
-        return not has_finished() and is_worker_needed(config.path, indices_by_name[name])
-
-    def check_deadline() -> None:
-        if not has_finished():
-            for name, process in processes.items():
-                if process.get_exit_code() == 0:
-                    link.report_exit(indices_by_name[name])
-            if link.failure and any(process.is_running and process.is_waiting() for process in processes.values()):
-                if overdue_monitor.is_leader_gone():
-                    link.check_failure()
-            else:
-                overdue_monitor.poll()
-            return
-        # A command may work on after its loop, while the servers are stopped, and may be unable to write its markers.
-        unfinished = [process for process in processes.values() if process.may_need_servers()]
-        has_final_model = any(process.has_final_model() for process in processes.values())
-        if stragglers := [process for process in unfinished if has_final_model or process.is_waiting()]:
-            if overdue_monitor.is_leader_gone():
-                stop_processes(stragglers)
-        elif unfinished:
-            try:
-                overdue_monitor.poll()
-            except OverdueError:
-                raise OverdueError(
-                    f"the run has finished, but {unfinished[0].name} was ended, since it still ran after run.finish_by "
-                    "and had reported neither the final model nor Worker.close()"
-                ) from None
-
+    all_indices = get_worker_indices(config)[host]
+    all_processes = zip(all_indices, create_worker_processes(config, all_indices, command, None), strict=True)
+    processes = {index: process for index, process in all_processes if index in indices}
     state_directory = select_worker_state_directory(config)
     with (
         _hold_command_lock(config, state_directory, host, "workers"),
         contextlib.closing(CoordinatorLink(config, indices)) as link,
     ):
         for process in processes.values():
-            process.collect_config_errors(state_directory)
-        try:
-            _supervise(list(processes.values()), should_restart=should_restart, on_poll=check_deadline)
-        except OverdueError:
-            link.check_failure()
-            raise
-        if config_errors:
-            raise config_errors[0]
-        if not has_finished():
-            link.check_failure()
-            link.check_early_exit()
+            process.attach_status_file(state_directory)
+        watch = WorkerWatch(processes, link, policy)
+        _supervise(list(processes.values()), should_restart=watch.should_restart, on_poll=watch.poll)
+        watch.check_outcome()
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:

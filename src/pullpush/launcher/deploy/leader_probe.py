@@ -8,19 +8,18 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from pullpush.client.operations import call_leader
-from pullpush.concurrency import LoopThread, gather_all, maintain_tasks, start_task
+from pullpush.concurrency import LoopThread, maintain_tasks, start_task
 from pullpush.config import Config
-from pullpush.errors import ConfigError, CrashLoopError, OverdueError, RefusedError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, OverdueError, RefusedError, RunFailedError, UnavailableError
 from pullpush.logs import log_event
 from pullpush.protocol import routes
-from pullpush.protocol.messages import Announcement, LeaveReply
+from pullpush.protocol.messages import Announcement
 from pullpush.protocol.records import Commit
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 
 OVERDUE_INTERVAL_SECONDS = 300.0
-_LEAVE_TIMEOUT_SECONDS = 10.0
 _RECONNECT_SECONDS = 0.5
 _RESUMPTION_POLL_SECONDS = 2.0
 
@@ -40,7 +39,7 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
 
 
 class CoordinatorLink:
-    """Waits for the run's end and reports exits, on a background thread. `indices` are the host's workers.
+    """Waits for the run's end on a background thread. `indices` are the host's workers.
 
     The operator may stop the servers right after the final round or a failure, before any script here has seen it.
     """
@@ -53,7 +52,6 @@ class CoordinatorLink:
         """The cause of the run's failure, until a leader announces the run without one."""
         self._final_generation = 0
         self._indices = indices
-        self._reported_indices: set[int] = set()
         self._thread = LoopThread()
         try:
             self._thread.run(self._connect(config))
@@ -65,11 +63,10 @@ class CoordinatorLink:
         """Closes the connections."""
         self._thread.close(self._transport.close)
 
-    def report_exit(self, index: int) -> None:
-        """Tells the coordinators once that worker `index` has left the run. Does not block."""
-        if index not in self._reported_indices:
-            self._reported_indices.add(index)
-            self._thread.submit(self._send_leave(index))
+    @property
+    def config(self) -> Config:
+        """The newest valid version of the cluster file."""
+        return self._transport.config
 
     def check_failure(self) -> None:
         """Raises RunFailedError if the run has failed, and no leader says that it has resumed."""
@@ -77,29 +74,12 @@ class CoordinatorLink:
             if (failure := self.failure) and not _read_head_as_any_worker(self._transport.config.path, self._indices):
                 raise RunFailedError(f"the run failed: {failure}")
 
-    def check_early_exit(self) -> None:
-        """Raises CrashLoopError if the run is unfinished, and has no quorum now that this host's workers have left.
-
-        Raises UnavailableError if no leader answers.
-        """
-        reply = None
-        try:
-            for index in self._indices:
-                reply = self._thread.run(asyncio.wait_for(self._send_leave(index), _LEAVE_TIMEOUT_SECONDS)) or reply
-        except TimeoutError:
-            if not self.is_run_finished:
-                raise UnavailableError(
-                    "this host's workers exited with code 0 without reporting the final model, and no leader said "
-                    f"within {_LEAVE_TIMEOUT_SECONDS:g} s whether the run still needs them; see `pullpush status`"
-                ) from None
-        if reply and not reply.head.is_final and reply.remaining_count < reply.quorum:
-            with contextlib.suppress(_RevokedError):
-                _read_head_as_any_worker(self._transport.config.path, self._indices)  # Raises if the run has failed.
-            raise CrashLoopError(
-                f"this host's workers exited with code 0 before the run ended, after round {reply.head.round}, which "
-                f"leaves {reply.remaining_count} workers for a quorum of {reply.quorum}; let the script's loop run to "
-                "its end"
-            )
+    def confirm_final_round(self) -> bool:
+        """Returns whether a leader says that the run has finished. Raises RunFailedError if it has failed."""
+        head = None
+        with contextlib.suppress(_RevokedError):
+            head = _read_head_as_any_worker(self._transport.config.path, self._indices)
+        return self.is_run_finished or (head is not None and head.is_final)
 
     async def _connect(self, config: Config) -> None:
         self._transport = Transport(config, Identity("worker", str(self._indices[0])))
@@ -152,28 +132,6 @@ class CoordinatorLink:
                 self.is_run_finished = False
                 log_event("`pullpush resume` has given up the final round, so the run goes on", "info")
 
-    async def _send_leave(self, index: int) -> LeaveReply | None:
-        """Calls every coordinator until the leader has answered. Returns None if it refuses, as after a revocation."""
-        transport = Transport(self._transport.config, Identity("worker", str(index)))
-        replies: list[LeaveReply | None] = []
-
-        async def call_coordinator(name: str) -> None:
-            try:
-                replies.append(await transport.call(name, routes.LEAVE, None, idle_seconds=STATUS_TIMEOUT_SECONDS))
-            except RefusedError:
-                replies.insert(0, None)
-            except UnavailableError:
-                pass
-
-        try:
-            while True:
-                await gather_all(map(call_coordinator, self._list_coordinators()))
-                if replies:
-                    return replies[-1]
-                await asyncio.sleep(_RECONNECT_SECONDS)
-        finally:
-            await transport.close()
-
 
 class OverdueMonitor:
     """Detects a run that is stalled after `run.finish_by`. A clock that is ahead cannot stop a run that commits."""
@@ -188,7 +146,10 @@ class OverdueMonitor:
         """From the previous check after the deadline; None if no leader answered it."""
 
     def poll(self) -> None:
-        """Raises OverdueError if two checks after the deadline, OVERDUE_INTERVAL_SECONDS apart, show no commit."""
+        """Raises an error if two checks after the deadline, OVERDUE_INTERVAL_SECONDS apart, show no commit.
+
+        That is OverdueError if a leader answered both, and UnavailableError if none answered either.
+        """
         is_final = self._previous_head is not None and self._previous_head.is_final
         if is_final or not self._begin_check():
             return
@@ -199,10 +160,15 @@ class OverdueMonitor:
                 return
             head = _read_head_as_any_worker(self._cluster_file, self._indices)
             if self._has_previous_head and head == self._previous_head:
-                problem = "no round was committed" if head else "no leader said whether the run has finished"
+                prefix = f"run.finish_by = {finish_by.isoformat()} has passed, and"
+                if head is None:
+                    raise UnavailableError(
+                        f"{prefix} no leader said within {OVERDUE_INTERVAL_SECONDS:g} s whether the run has finished; "
+                        "see `pullpush status`"
+                    )
                 raise OverdueError(
-                    f"run.finish_by = {finish_by.isoformat()} has passed, and {problem} in "
-                    f"{OVERDUE_INTERVAL_SECONDS:g} s; to resume, set a later one and start the workers again"
+                    f"{prefix} no round was committed in {OVERDUE_INTERVAL_SECONDS:g} s; to resume, set a later one "
+                    "and start the workers again"
                 )
             self._has_previous_head = True
             self._previous_head = head

@@ -31,8 +31,6 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
     head_position: tuple[int, int] | None = None
     """`Record.position` of the newest commit that a launch has seen. A data directory that ends earlier is outdated."""
-    active_until: float | None = None
-    """An upper bound on the time when workers last ran. A running launcher extends it, since it may be killed."""
     failure: tuple[str, int] | None = None
     """The cause in the last failure.txt that a launch removed, and the last round at that time."""
 

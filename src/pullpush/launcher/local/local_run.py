@@ -5,19 +5,17 @@ import math
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config
-from pullpush.config_error_file import EMPTY_SHARD_CAUSE
 from pullpush.errors import ConfigError, CrashLoopError, PullPushError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
-from pullpush.launcher.capture_trace import CaptureSettings
-from pullpush.launcher.local.initial_model_changes import InitialModelCheck, ModelWriter, restart_untrained_run
+from pullpush.launcher.initial_model import ModelWriter
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
 from pullpush.launcher.local.local_cluster import (
     LocalCluster,
@@ -26,8 +24,10 @@ from pullpush.launcher.local.local_cluster import (
     list_replica_stores,
 )
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
+from pullpush.launcher.local.resumption import check_resumption
 from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
+from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
 from pullpush.launcher.topology import get_worker_name
 from pullpush.protocol.records import Record
@@ -44,9 +44,15 @@ from pullpush.storage.head import read_newest_majority_record
 
 _LOCK_FILE_NAME = "launch.lock"
 _REPORT_TIMEOUT_SECONDS = 60.0
-_EXIT_TIMEOUT_SECONDS = 600.0
-_ACTIVITY_INTERVAL_SECONDS = 5.0
 _NEW_RUN_ADVICE = "for a new one, choose another --output-directory"
+
+
+class RunResult(NamedTuple):
+    """Of a run that has exported its model."""
+
+    summary: dict[str, Any]
+    script_error: PullPushError | None
+    """That of a script that exited early, or failed after the final model."""
 
 
 class LocalRun:
@@ -64,8 +70,13 @@ class LocalRun:
         options: LocalOptions,
         write_initial_model: ModelWriter,
         shard_sizes: Sequence[float] | None = None,
+        *,
+        compare_model: bool = False,
     ) -> Iterator["LocalRun"]:
-        """Resumes the run in the output directory if its servers were ever started, and otherwise creates it."""
+        """Resumes the run in the output directory if its servers were ever started, and otherwise creates it.
+
+        With `compare_model`, a run resumes only if `write_initial_model` gives its round 0.
+        """
         directory = options.directory
         with hold_lock(directory / _LOCK_FILE_NAME, f"a launcher for {directory}"):
             record = LaunchRecord.load(directory)
@@ -78,7 +89,9 @@ class LocalRun:
                         record = replace(record, finish_by=options.finish_by, failure=_find_failure(config, record))
                         record.save(directory)
                         with remove_failure_file_provisionally(directory):  # The check can take minutes.
-                            _check_inputs(cluster.config, record, write_initial_model)
+                            _check_inputs(cluster.config, record)
+                            if compare_model:
+                                check_resumption(cluster.config, write_initial_model)
                         yield cls(cluster, record)
                     return
             _check_unused(directory, has_failed_start=record is not None)
@@ -86,11 +99,13 @@ class LocalRun:
             record.save(directory)
             with create_cluster(options, shard_sizes) as cluster:
                 print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
-                write_initial_model(cluster.config, CaptureSettings())
+                write_initial_model(cluster.config)
                 yield cls(cluster, record)
 
-    def execute(self, workers: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
-        """Runs until the last round or `finish_by`, writes the output files and returns the summary.
+    def execute(
+        self, workers: Sequence[ManagedProcess], policy: ScriptPolicy, extra_summary_fields: dict[str, Any]
+    ) -> RunResult:
+        """Runs until the last round or `finish_by`, writes the output files, and waits for the scripts to exit.
 
         `workers` is one process per worker, or a single one that runs them all.
         """
@@ -100,9 +115,9 @@ class LocalRun:
         try:
             self.cluster.start(wait=False)
             for process in workers:
-                process.collect_config_errors(self.cluster.log_directory)
+                process.attach_status_file(self.cluster.log_directory)
                 process.start()
-            return self._supervise(workers, extra_summary_fields)
+            return self._supervise(workers, policy, extra_summary_fields)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
@@ -115,7 +130,6 @@ class LocalRun:
         finally:
             stop_processes(workers)
             if workers:
-                self._record_activity(0)
                 with contextlib.suppress(PullPushError, OSError):  # The monitor may not have seen the last commit.
                     self._record_head(read_newest_majority_record(list_replica_stores(self.config))[0])
 
@@ -134,26 +148,33 @@ class LocalRun:
         self._record = replace(self._record, **changes)
         self._record.save(self.config.path.parent)
 
-    def _record_activity(self, remaining_seconds: float) -> None:
-        with contextlib.suppress(OSError):  # A full disk must not end the run.
-            self._save_record(active_until=time.time() + remaining_seconds)
-
     def _record_head(self, head: Record) -> None:
         if head.round > 0 and head.position > (self._record.head_position or (0, 0)):
             with contextlib.suppress(OSError):
                 self._save_record(has_trained=True, head_position=head.position)
 
-    def _supervise(self, processes: Sequence[ManagedProcess], extra_summary_fields: dict[str, Any]) -> dict[str, Any]:
+    def _supervise(
+        self, processes: Sequence[ManagedProcess], policy: ScriptPolicy, extra_summary_fields: dict[str, Any]
+    ) -> RunResult:
         processes_by_name = {process.name: process for process in processes}
+        scripts = ScriptMonitor(processes, policy, print_message)
         empty_shard_names: set[str] = set()
 
         def check_config_error(name: str) -> None:
             """An empty shard stops only its worker, while the others reach the quorum."""
-            if (processes_by_name[name].read_config_error() or "").endswith(EMPTY_SHARD_CAUSE):
+            process = processes_by_name[name]
+            if not (status := process.read_status()) or status.has_final_model:
+                return  # A failure after the final model must not prevent the export.
+            if process.read_config_error() and status.is_shard_empty:
                 empty_shard_names.add(name)
                 if len(processes) - len(empty_shard_names) >= self.config.quorum:
                     return
-            processes_by_name[name].check_config_error()
+            process.check_config_error()
+
+        def should_restart(name: str) -> bool:
+            status = processes_by_name[name].read_status()
+            is_excluded = name in empty_shard_names.union(map(get_worker_name, monitor.revoked))
+            return not (is_excluded or (status and status.has_final_model))
 
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
@@ -161,7 +182,7 @@ class LocalRun:
             processes,
             print_message,
             stable_seconds=math.inf,
-            should_restart=lambda name: name not in empty_shard_names.union(map(get_worker_name, monitor.revoked)),
+            should_restart=should_restart,
             on_failure=check_config_error,
         )
 
@@ -170,6 +191,7 @@ class LocalRun:
             while not workers.is_finished and time.monotonic() < deadline:
                 monitor.poll()
                 servers.poll()
+                scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=True)
                 workers.poll(restart=False)
 
         with RunMonitor(self.config) as monitor:
@@ -179,10 +201,9 @@ class LocalRun:
                     workers.reset_failure_counts()
                 if monitor.head:
                     self._record_head(monitor.head)
-                if time.time() + _ACTIVITY_INTERVAL_SECONDS > (self._record.active_until or 0):
-                    self._record_activity(2 * _ACTIVITY_INTERVAL_SECONDS)
                 self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
                 servers.poll()
+                scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=False)
                 workers.poll()
                 self._check_servers(servers, monitor.head)
                 if processes and not monitor.is_final:
@@ -198,9 +219,12 @@ class LocalRun:
                     client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
                 )
             self._save_record(is_export_pending=False, is_export_final=summary["is_final"])
-            if monitor.is_final:
-                wait_for_workers(_EXIT_TIMEOUT_SECONDS)  # for whatever a script does after its loop
-        return summary
+            if not monitor.is_final:
+                return RunResult(summary, None)
+            if not workers.is_finished:
+                print_message("The model is exported; waiting for the scripts to exit")
+            wait_for_workers(math.inf)
+        return RunResult(summary, scripts.find_exit_error(is_run_finished=True))
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
@@ -241,22 +265,13 @@ def _find_failure(config: Config, record: LaunchRecord) -> tuple[str, int] | Non
     return record.failure if record.failure and record.failure[1] >= last_round else None
 
 
-def _check_inputs(config: Config, record: LaunchRecord, write_initial_model: ModelWriter) -> None:
-    """Raises ConfigError if resuming would ignore a changed input. Restarts a run that has not trained instead."""
+def _check_inputs(config: Config, record: LaunchRecord) -> None:
+    """Raises ConfigError if resuming would ignore a changed file of the command."""
     changed_paths = record.list_changed_inputs()
     if (warm_start := record.options["--initial-model"]) in changed_paths:
         raise ConfigError(f"this run started from an earlier version of {warm_start}; {_NEW_RUN_ADVICE}")
     if changed_paths and has_stored_final_round(config):
         raise ConfigError(f"this run finished with an earlier version of {changed_paths[0]}; {_NEW_RUN_ADVICE}")
-    is_script_model = "command" in record.options and not warm_start
-    if not is_script_model or not config.initial_model_path.exists() or has_stored_final_round(config):
-        return
-    # The model is captured even without `changed_paths`: imported modules, settings and weight files have no hash.
-    has_failed = record.failure is not None
-    if find_last_stored_round(config) > 0:
-        InitialModelCheck(config, write_initial_model, is_edited=bool(changed_paths)).check_values(record)
-    elif changed_paths or has_failed or InitialModelCheck(config, write_initial_model, is_edited=False).has_changes():
-        restart_untrained_run(config, write_initial_model)
 
 
 def _check_rounds_are_present(config: Config, record: LaunchRecord) -> None:

@@ -12,8 +12,7 @@ import numpy as np
 import torch
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset
 
-from pullpush.config_error_file import EMPTY_SHARD_CAUSE
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, EmptyShardError
 from pullpush.worker.torch.batch_fingerprint import Fingerprint, compute_fingerprint, find_equal_arrays
 from pullpush.worker.torch.stream_delegation import find_shared_delegate, holds_lock, list_nested_iterators
 
@@ -74,8 +73,10 @@ def repeat_batches(
             is_empty = False
             yield batch
         if is_empty:
-            cause = EMPTY_SHARD_CAUSE if epoch == past_step_count else "it is an iterator that cannot restart"
-            raise ConfigError(f"the loader of worker {worker_index} gave no batch; {cause}")
+            problem = f"the loader of worker {worker_index} gave no batch"
+            if epoch == past_step_count:
+                raise EmptyShardError(f"{problem}; its shard is empty, or smaller than one batch with drop_last=True")
+            raise ConfigError(f"{problem}; it is an iterator that cannot restart")
         skipped_count = 0
 
 

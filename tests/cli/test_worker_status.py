@@ -1,18 +1,20 @@
 """How a launcher learns that a worker exited with a ConfigError, without reading its output."""
 
+import errno
 import sys
 
 import pytest
 
+from pullpush import ConfigError
+from pullpush.launcher import status_file
 from pullpush.launcher.processes import ManagedProcess
 
 PRELUDE = """
 import contextlib, multiprocessing, os, sys
-from pullpush import ConfigError
-from pullpush.config_error_file import suspend_recording
+from pullpush import ArrayWorker, ConfigError
 
 def raise_error():
-    raise ConfigError("two ranks share index 0")
+    ArrayWorker({}, "missing.toml")
 """
 HANDLE = "with contextlib.suppress(ConfigError): raise_error()\n"
 
@@ -21,14 +23,16 @@ def run_script(process, script):
     process.command = [sys.executable, "-c", PRELUDE + script]
     process.start()
     assert process.wait() != 0
+    message = process.read_config_error()
     process.kill()
-    return process.read_config_error()
+    assert process.read_config_error() == message
+    return message
 
 
 @pytest.fixture
 def process(tmp_path):
     process = ManagedProcess("worker-0", [], None)
-    process.collect_config_errors(tmp_path)
+    process.attach_status_file(tmp_path)
     return process
 
 
@@ -36,6 +40,8 @@ def process(tmp_path):
     "script",
     [
         pytest.param("raise_error()", id="uncaught"),
+        pytest.param("raise ConfigError('missing.toml')", id="raised-by-the-script"),
+        pytest.param("raise ConfigError('missing.toml\\udcff' + 10**6 * '\\0')", id="long"),
         pytest.param("sys.excepthook = print; raise_error()", id="another-hook"),
         pytest.param("try: raise_error()\nexcept Exception: sys.exit(1)", id="caught-as-by-hydra"),
         pytest.param("try: raise_error()\nexcept Exception as error: raise RuntimeError from error", id="chained"),
@@ -47,7 +53,7 @@ def process(tmp_path):
     ],
 )
 def test_config_error_is_reported_for_its_own_start_only(process, script):
-    assert run_script(process, script) == "two ranks share index 0"
+    assert "missing.toml" in run_script(process, script)
     assert run_script(process, "sys.exit('pullpush.errors.ConfigError: text')") is None
 
 
@@ -56,7 +62,7 @@ def test_config_error_is_reported_for_its_own_start_only(process, script):
     [
         HANDLE + "raise MemoryError",
         HANDLE + "os.kill(os.getpid(), 9)",
-        "with suspend_recording(), contextlib.suppress(ConfigError): raise_error()\nsys.exit(1)",
+        "ConfigError('constructed only'); sys.exit(1)",
     ],
 )
 def test_handled_config_error_is_not_the_cause_of_a_later_crash(process, script):
@@ -64,6 +70,24 @@ def test_handled_config_error_is_not_the_cause_of_a_later_crash(process, script)
 
 
 def test_config_error_before_a_contribution_is_not_the_cause_of_a_later_exit(process):
-    contribute = "from pullpush.config_error_file import record_contribution; record_contribution()\n"
+    contribute = "from pullpush.worker_status import record_contribution; record_contribution()\n"
     assert run_script(process, contribute + HANDLE + contribute + "sys.exit(1)") is None
-    assert run_script(process, HANDLE + contribute + "raise_error()") == "two ranks share index 0"
+    assert "missing.toml" in run_script(process, HANDLE + contribute + "raise_error()")
+
+
+def test_constructing_a_config_error_writes_nothing(process, monkeypatch, tmp_path):
+    run_script(process, "sys.exit(1)")
+    monkeypatch.setenv("PULLPUSH_STATUS_FILE", process.environment["PULLPUSH_STATUS_FILE"])
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    ConfigError("unused")
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
+
+
+def test_start_on_a_full_disk_has_no_status_and_not_that_of_an_earlier_start(process, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    assert run_script(process, "raise_error()")
+    monkeypatch.setattr(status_file, "write_atomically", fail_write)
+    assert run_script(process, "raise_error()") is None
+    assert process.read_status() is None and process.get_exit_code() == 1

@@ -1,0 +1,49 @@
+"""Keeps a repeated `run` from ignoring another initial model. journal/exact-resumption.md."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.files import sync_directory
+from pullpush.inspection.console import print_message
+from pullpush.inspection.summary import OUTPUT_FILE_NAMES
+from pullpush.launcher.initial_model import ModelWriter, capture_candidate, compute_initial_hash, describe_difference
+from pullpush.launcher.local.local_cluster import find_last_stored_round, list_replica_stores
+
+
+def check_resumption(config: Config, write_model: ModelWriter) -> None:
+    """Raises ConfigError unless the command still gives round 0. A run that has not trained starts again instead."""
+    with capture_candidate(config, write_model) as path:
+        if compute_initial_hash(path) == _find_round_zero_hash(config):
+            return
+        if find_last_stored_round(config) > 0:
+            raise ConfigError(describe_difference(config, path, "choose another --output-directory"))
+        _restart_untrained_run(config, path)
+
+
+def _find_round_zero_hash(config: Config) -> str | None:
+    for store in list_replica_stores(config):
+        if record := store.find_record(0):
+            return record.commit.model_hash
+    return compute_initial_hash(config.initial_model_path) if config.initial_model_path.exists() else None
+
+
+def _restart_untrained_run(config: Config, model_path: Path) -> None:
+    """Moves round 0 to a subdirectory, so that the servers start from `model_path`."""
+    directory = config.path.parent
+    kept_directory = Path(tempfile.mkdtemp(prefix="untrained-", dir=directory))
+    outputs = [directory / name for name in (*OUTPUT_FILE_NAMES, "report.html")]
+    if config.initial_model_path.exists():
+        shutil.copy(config.initial_model_path, kept_directory)
+    # Without the data directory, the next launch creates the run again, so a crash at any point is safe.
+    for old_path in (*outputs, config.resolve_path(config.run.data_directory)):
+        if old_path.exists():
+            shutil.move(old_path, kept_directory)
+    sync_directory(kept_directory)
+    model_path.replace(config.initial_model_path)
+    sync_directory(directory)
+    print_message(
+        f"No round was trained, so the run starts from the new initial model; the old one is in {kept_directory}"
+    )

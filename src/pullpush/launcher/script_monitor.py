@@ -1,0 +1,115 @@
+"""Restarts training scripts that hang, and judges how they have exited. journal/worker-status.md."""
+
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from pullpush.errors import EarlyExitError, PostProcessingError
+from pullpush.launcher.processes import ManagedProcess, stop_processes
+from pullpush.launcher.supervisor import describe_exit
+from pullpush.worker_status import HEARTBEAT_SECONDS, WorkerStatus
+
+DEFAULT_STEP_TIMEOUT_SECONDS = 1800.0
+"""No test tells a hang from a validation. torch.distributed allows a rank this long, so its scripts need no more."""
+_MAX_POLL_GAP_SECONDS = 2.0
+"""More time between two polls does not count, since the worker may have been suspended with its launcher."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ScriptPolicy:
+    """The options of `run` and `workers` that concern the training command."""
+
+    allow_early_exit: bool = False
+    step_timeout_seconds: float | None = None
+
+
+DEFAULT_POLICY = ScriptPolicy()
+
+
+@dataclass
+class _Watch:
+    process: ManagedProcess
+    heartbeat: int | None = None
+    silent_seconds: float = 0.0
+    hang_count: int = 0
+
+
+class ScriptMonitor:
+    """Watches the copies of one training command through their status files."""
+
+    def __init__(self, processes: Sequence[ManagedProcess], policy: ScriptPolicy, report: Callable[[str], None]):
+        self._watches = [_Watch(process) for process in processes]
+        self._policy = policy
+        self._report = report
+        self._polled_at = time.monotonic()
+        self._is_command_reporting = False
+        self._ended_processes: set[ManagedProcess] = set()
+
+    def read_statuses(self) -> dict[ManagedProcess, WorkerStatus | None]:
+        """Returns each process's status. It is None until some copy has shown that the command can write one."""
+        statuses = {watch.process: watch.process.read_status() for watch in self._watches}
+        self._is_command_reporting |= any(status and status.pid for status in statuses.values())
+        return statuses if self._is_command_reporting else dict.fromkeys(statuses)
+
+    def kill_hung_scripts(self, pause_seconds: float | None, *, is_run_finished: bool) -> None:
+        """Kills each script whose heartbeat has stopped for too long. `pause_seconds` is `run.pause_seconds`."""
+        if (elapsed_seconds := time.monotonic() - self._polled_at) < HEARTBEAT_SECONDS:
+            return
+        self._polled_at = time.monotonic()
+        statuses = self.read_statuses()
+        for watch in self._watches:
+            status = statuses[watch.process]
+            previous_heartbeat, watch.heartbeat = watch.heartbeat, watch.process.read_heartbeat()
+            is_silent = watch.process.is_running and watch.heartbeat == previous_heartbeat
+            if not (is_silent and status and _is_heartbeat_expected(status, is_run_finished)):
+                watch.silent_seconds = 0.0
+                continue
+            watch.silent_seconds += min(elapsed_seconds, _MAX_POLL_GAP_SECONDS)
+            # The default doubles, so that a script whose pauses are longer still is not killed in each of them.
+            default_seconds = DEFAULT_STEP_TIMEOUT_SECONDS * 2**watch.hang_count + (pause_seconds or 0)
+            timeout_seconds = self._policy.step_timeout_seconds or default_seconds
+            if status.phase == "starting":  # An explicit timeout is sized for steps, and not for loading data.
+                timeout_seconds = max(timeout_seconds, default_seconds)
+            if watch.silent_seconds > timeout_seconds + HEARTBEAT_SECONDS:
+                self._report(
+                    f"{watch.process.name} has made no progress for {timeout_seconds:g} s while {status.phase}, so it "
+                    "is killed; if it needs longer, raise --step-timeout-seconds"
+                )
+                watch.hang_count += 1
+                watch.silent_seconds = 0.0
+                watch.process.kill()
+
+    def end_scripts(self, processes: Sequence[ManagedProcess]) -> None:
+        """Stops scripts that the finished run does not need. Their exit codes say nothing about them."""
+        self._ended_processes.update(processes)
+        stop_processes(processes)
+
+    def find_exit_error(self, *, is_run_finished: bool) -> EarlyExitError | PostProcessingError | None:
+        """Returns what the launcher must report once all scripts have exited."""
+        early_exit_names = []
+        for process, status in self.read_statuses().items():
+            if process in self._ended_processes:
+                continue
+            # Without a status, only the run's end says that the script may have had the final model.
+            has_final_model = is_run_finished and (status is None or status.has_final_model)
+            if not (exit_code := process.get_exit_code()):
+                early_exit_names += [] if has_final_model else [process.name]
+            elif has_final_model and status:
+                return PostProcessingError(
+                    f"the run has finished, but {process.name} {describe_exit(exit_code)} after it had the final "
+                    f"model\n{process.read_log_tail()}".strip()
+                )
+        if early_exit_names and not self._policy.allow_early_exit:
+            others = f" and {len(early_exit_names) - 1} more" if len(early_exit_names) > 1 else ""
+            return EarlyExitError(
+                f"{early_exit_names[0]}{others} exited with code 0 before the final model; let the script's loop run "
+                "to its end, or pass --allow-early-exit if it leaves on purpose"
+            )
+        return None
+
+
+def _is_heartbeat_expected(status: WorkerStatus, is_run_finished: bool) -> bool:
+    """Post-processing has no timeout. Start-up has one only after the run's end, when nothing else would end it."""
+    if status.has_final_model:
+        return False
+    return status.phase in ("training", "waiting") or (is_run_finished and status.phase == "starting")

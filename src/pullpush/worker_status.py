@@ -1,0 +1,193 @@
+"""The file in which a worker process reports its state to its launcher. journal/worker-status.md.
+
+An exit code cannot carry that state, because Python and wrappers such as torchrun turn any exception into code 1. The
+launcher creates the file at its full size, so that updates need no free block. Its modification time is the heartbeat.
+"""
+
+import contextlib
+import os
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any, BinaryIO, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from pullpush.errors import ConfigError, EmptyShardError
+
+STATUS_FILE_VARIABLE = "PULLPUSH_STATUS_FILE"
+TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
+"""Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
+HEARTBEAT_SECONDS = 0.5
+_FILE_SIZE = 16384
+_MAX_MESSAGE_LENGTH = 2500
+"""JSON needs up to six bytes for a character."""
+
+Phase = Literal["starting", "waiting", "training", "idle", "closed"]
+"""Before the Worker; in a call that needs the servers; in the training loop; outside of it; after `close`."""
+
+
+class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """The state of one start of a training command."""
+
+    token: str = ""
+    """TOKEN_VARIABLE of that start. The processes of other starts do not write to the file."""
+    pid: int | None = None
+    """The process that has constructed the Worker."""
+    phase: Phase = "starting"
+    has_contributed: bool = False
+    has_final_model: bool = False
+    config_error: str | None = None
+    """The message of a ConfigError that the script got after its last contribution."""
+    is_shard_empty: bool = False
+    """Whether `config_error` is from an EmptyShardError."""
+
+    @classmethod
+    def read(cls, file: BinaryIO) -> "WorkerStatus":
+        """Raises OSError, or ValueError if a write was in progress."""
+        return msgspec.json.decode(os.pread(file.fileno(), _FILE_SIZE, 0), type=cls)
+
+    def encode(self) -> bytes:
+        """Returns the content of the file, whose size is constant."""
+        return msgspec.json.encode(self).ljust(_FILE_SIZE)
+
+
+_recorded_error: ConfigError | None = None
+_is_waiting = False
+_heartbeat_at = 0.0
+
+
+def record_start() -> None:
+    """Records that this process is the worker, so that a restart kills it in any session.
+
+    Exits if the launcher has ended this start already. The launcher replaces the file before it reads the pid, so
+    either it finds the pid, or the second update finds another token.
+    """
+    _update_status(pid=os.getpid(), config_error=None)
+    if not _update_status():
+        raise SystemExit("pullpush: exiting, because this worker's wrapper has died and the launcher replaces it")
+
+
+def record_phase(phase: Phase) -> None:
+    """Records that the script is in `phase` from now on."""
+    global _is_waiting
+    _is_waiting = phase == "waiting"
+    _update_status(phase=phase)
+
+
+@contextlib.contextmanager
+def record_wait(next_phase: Phase) -> Iterator[None]:
+    """Marks a call that blocks while the servers are down. `next_phase` follows unless it raises."""
+    record_phase("waiting")
+    phase: Phase = "idle"
+    try:
+        with record_config_errors():
+            yield
+        phase = next_phase
+    finally:
+        if _is_waiting:  # A constructor that fails has closed its worker.
+            record_phase(phase)
+
+
+@contextlib.contextmanager
+def record_loop() -> Iterator[None]:
+    """Marks a training loop. What a script does after leaving one has no timeout."""
+    _update_status(only_from="idle", phase="training")
+    try:
+        with record_config_errors():
+            yield
+    finally:
+        _update_status(only_from="training", phase="idle")
+
+
+def record_progress() -> None:
+    """Sends a heartbeat, at most once in HEARTBEAT_SECONDS."""
+    global _heartbeat_at
+    if (now := time.monotonic()) >= _heartbeat_at + HEARTBEAT_SECONDS:
+        _heartbeat_at = now
+        if path := os.environ.get(STATUS_FILE_VARIABLE):
+            with contextlib.suppress(OSError):
+                os.utime(path)
+
+
+def record_liveness() -> None:
+    """Sends a heartbeat if the script waits for the servers. The worker's network thread calls it periodically."""
+    if _is_waiting:
+        record_progress()
+
+
+def record_contribution() -> None:
+    """Records that a round includes this process's work.
+
+    A later crash is then no crash loop, and its cause is not a ConfigError from before, which the script has handled.
+    """
+    _update_status(has_contributed=True, config_error=None)
+
+
+def record_final_model() -> None:
+    """Records that this process has verified the final round, so that no server need confirm the run's end."""
+    _update_status(has_final_model=True)
+
+
+def record_error(error: BaseException | None) -> None:
+    """Records the ConfigError that is `error` or has led to it, if there is one."""
+    global _recorded_error
+    if cause := _find_config_error(error):
+        _recorded_error = cause
+        message = str(cause).encode(errors="backslashreplace").decode()[:_MAX_MESSAGE_LENGTH]
+        _update_status(config_error=message, is_shard_empty=isinstance(cause, EmptyShardError))
+
+
+@contextlib.contextmanager
+def record_config_errors() -> Iterator[None]:
+    """Records a ConfigError on its way to the script, where Hydra or `multiprocessing` would hide it from any hook."""
+    try:
+        yield
+    except ConfigError as error:
+        record_error(error)
+        raise
+
+
+def record_exit() -> None:
+    """Runs when the interpreter exits. An uncaught exception replaces a ConfigError that the script has handled."""
+    if (uncaught_error := getattr(sys, "last_value", None)) is not None:
+        # `multiprocessing` and torch's loaders raise another exception, which quotes the original.
+        if _recorded_error and str(_recorded_error) not in str(uncaught_error):
+            _update_status(config_error=None)
+        record_error(uncaught_error)
+    with _open_status_file() as file:
+        if file and WorkerStatus.read(file).pid == os.getpid():  # A fork inherits the exit handlers.
+            record_phase("closed")
+
+
+def _find_config_error(error: BaseException | None) -> ConfigError | None:
+    visited_ids = set()
+    while error is not None and id(error) not in visited_ids:
+        if isinstance(error, ConfigError):
+            return error
+        visited_ids.add(id(error))
+        error = error.__cause__ or error.__context__
+    return None
+
+
+@contextlib.contextmanager
+def _open_status_file() -> Iterator[BinaryIO | None]:
+    """Yields None without a launcher or its file, as in a container. A failing disk must not stop the training."""
+    with contextlib.suppress(OSError, ValueError), contextlib.ExitStack() as stack:
+        file = None
+        with contextlib.suppress(KeyError, OSError):
+            file = stack.enter_context(open(os.environ[STATUS_FILE_VARIABLE], "r+b", buffering=0))
+        yield file
+
+
+def _update_status(only_from: Phase | None = None, **changes: Any) -> bool:
+    """Applies `changes`, by default in any phase. Returns False if the file belongs to another start."""
+    with _open_status_file() as file:
+        if file:
+            status = WorkerStatus.read(file)
+            if os.environ.get(TOKEN_VARIABLE, status.token) != status.token:
+                return False
+            if only_from in (None, status.phase) and (updated := replace(status, **changes)) != status:
+                file.write(updated.encode())
+    return True
