@@ -25,6 +25,7 @@ from pullpush.launcher.local.local_cluster import (
 )
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
 from pullpush.launcher.local.resumption import check_resumption
+from pullpush.launcher.local.retry import clear_stored_failure
 from pullpush.launcher.locks import hold_lock
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
@@ -114,6 +115,7 @@ class LocalRun:
         remove_failure_file(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
+            clear_stored_failure(self.config)
             for process in workers:
                 process.attach_status_file(self.cluster.log_directory)
                 process.start()

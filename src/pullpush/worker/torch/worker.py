@@ -31,6 +31,7 @@ from pullpush.worker.torch.tensors import (
     get_tensors,
 )
 from pullpush.worker.torch.weight_copies import check_optimizer
+from pullpush.worker_status import record_config_errors, record_error, record_loop
 
 
 class Worker:
@@ -50,6 +51,7 @@ class Worker:
         on_round_end: Called when the local model is in the flat arrays, before the upload.
     """
 
+    @record_config_errors()
     def __init__(
         self,
         model: nn.Module,
@@ -105,7 +107,8 @@ class Worker:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        record_error(error)
         self.close()
 
     def close(self) -> None:
@@ -118,20 +121,21 @@ class Worker:
 
         Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
         """
-        is_first_call = not self._local_round.has_begun
-        if is_first_call:
-            check_single_process(self._model)
-            if not self._local_round.has_trial_step and self.array_worker.verified_commit.round == 0:
-                check_initial_values(self._model, self._initial_samples)
-            self._begin_round()
-        past_step_count = 0
-        if self.round:
-            past_step_count = (self.round.number - 1) * self.config.run.local_steps + self.step_count
-        with closing(repeat_batches(loader, self.index, past_step_count, is_first_call=is_first_call)) as batches:
-            while self.round:
-                yield from self._local_round.iterate(batches, self._is_round_over)
-                self._finish_round()
+        with record_loop():
+            is_first_call = not self._local_round.has_begun
+            if is_first_call:
+                check_single_process(self._model)
+                if not self._local_round.has_trial_step and self.array_worker.verified_commit.round == 0:
+                    check_initial_values(self._model, self._initial_samples)
                 self._begin_round()
+            past_step_count = 0
+            if self.round:
+                past_step_count = (self.round.number - 1) * self.config.run.local_steps + self.step_count
+            with closing(repeat_batches(loader, self.index, past_step_count, is_first_call=is_first_call)) as batches:
+                while self.round:
+                    yield from self._local_round.iterate(batches, self._is_round_over)
+                    self._finish_round()
+                    self._begin_round()
 
     def _is_round_over(self, step_count: int) -> bool:
         return self.array_worker.is_round_over(step_count)
