@@ -13,7 +13,6 @@ from pullpush.protocol.messages import (
     HostState,
     Introduction,
     JoinReply,
-    LeaveReply,
     PrepareReply,
     PrepareRequest,
     ReducePlan,
@@ -76,7 +75,6 @@ SUBSCRIBE = Route("subscribe", _WORKER)
 JOIN = MessageRoute[AttemptId | None, JoinReply]("join", _WORKER)
 ANNOUNCEMENT = MessageRoute[None, Announcement]("announcement", _WORKER)
 FINISHED = MessageRoute[None, bool]("finished", _WORKER)
-LEAVE = MessageRoute[None, LeaveReply]("leave", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
 RETRY = MessageRoute[None, bool]("retry", _OPERATOR)

@@ -13,12 +13,11 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_ta
 from pullpush.config import ClusterFile, Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import Announcement, JoinReply, LeaveReply, RunStateName, RunStatus
+from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
-from pullpush.server.coordinator.exited_workers import ExitedWorkers
 from pullpush.server.coordinator.failure import recover_failure
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
@@ -75,14 +74,12 @@ class Coordinator(Service):
         self._confirmed_at = -math.inf
         self._problem = "starting"
         self._failure: str | None = None
-        self._exited_workers = ExitedWorkers(config, name)
-        self._subscriptions = Subscriptions(lambda: self._leader, self._exited_workers)
+        self._subscriptions = Subscriptions(lambda: self._leader)
         self._isolation = WorkerIsolation(self, self._subscriptions.connected, lambda: self._replica_view.revoked)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
         self.add_message_route(routes.FINISHED, self._handle_finished)
-        self.add_message_route(routes.LEAVE, self._handle_leave)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.RETRY, self._handle_retry)
@@ -291,13 +288,6 @@ class Coordinator(Service):
     async def _handle_finished(self, call: Call, _: None) -> bool:
         """Answers a revoked worker too, since its launcher may have others."""
         return await self._subscriptions.wait_for_final_round(routes.FINISHED_TIMEOUT_SECONDS)
-
-    async def _handle_leave(self, call: Call, _: None) -> LeaveReply:
-        """A standby records the exit before it declines to answer."""
-        await self._exited_workers.add_worker(self._authorize_worker(call))
-        term = self._get_leader().term
-        remaining = set(range(term.config.worker_count)) - term.run.revoked - self._exited_workers.indices
-        return LeaveReply(term.run.head.commit, len(remaining), term.config.quorum)
 
     async def _handle_status(self, call: Call, _: None) -> RunStatus:
         if self._is_elected and not self._leader:

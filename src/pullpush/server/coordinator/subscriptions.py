@@ -12,7 +12,6 @@ from pullpush.concurrency import Signal, race
 from pullpush.errors import RefusedError
 from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE
-from pullpush.server.coordinator.exited_workers import ExitedWorkers
 from pullpush.server.coordinator.leader import Leader
 from pullpush.transport.budget import Budget
 from pullpush.transport.service import DECODING_ERRORS, Call
@@ -28,12 +27,11 @@ class _CloseFrame(NamedTuple):
 class Subscriptions:
     """One per worker: a new one ends the previous. `get_leader` returns None while this coordinator does not lead."""
 
-    def __init__(self, get_leader: Callable[[], Leader | None], exited_workers: ExitedWorkers) -> None:
+    def __init__(self, get_leader: Callable[[], Leader | None]) -> None:
         self._get_leader = get_leader
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
-        self._exited_workers = exited_workers
         self._version = 0
         self._announced = Signal()
 
@@ -66,7 +64,6 @@ class Subscriptions:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
-        self._exited_workers.discard_worker(worker)
         self._notify_leader()
         try:
             with contextlib.suppress(OSError):
