@@ -56,7 +56,7 @@ def test_renamed_entry_replaces_the_host_and_keeps_the_quorum():
 
 def test_outdated_file_undoes_no_takeover_drain_or_revocation():
     hosts, spares = ["a1", "a2", "a3", "a4"], [SpareSpec(host="spare")]
-    membership = changes.add_revoked_hosts(create_membership(hosts, spares=spares), ["a2"])
+    membership = changes.add_revocations(create_membership(hosts, spares=spares), ["a2"])
     membership = changes.plan_drain(changes.plan_takeovers(membership, [1], {"spare"}), {3}, ALGORITHM)
     assert membership.roster.hosts == ("a1", "spare", "a3", "a4")
     assert edit_hosts(membership, hosts, spares=spares) == membership

@@ -54,6 +54,7 @@ class Announcement(Struct, frozen=True, kw_only=True):
     attempt: str | None = None
     """Set once the round is sealed, so that workers can prefetch the aggregate."""
     revoked: frozenset[int] = frozenset()
+    """The indices that are drained, or whose host is revoked."""
     failure: str | None = None
     shard_checksum: int | None = None
     """That of the open round's membership. A worker that knows another one asks `/join` for the shard sizes."""
@@ -79,6 +80,18 @@ class LeaveReply(Struct, frozen=True):
     remaining_count: int
     """The workers that are not revoked and have not left, connected or not."""
     quorum: int
+
+
+class Assignment(Struct, frozen=True, kw_only=True):
+    """Leader to a launcher: the workers that it must run."""
+
+    hosts: dict[int, str]
+    """By worker index: the host as which it runs."""
+    worker_count: int
+    is_waiting: bool
+    """Whether it may get further indices, as a spare does."""
+    report_seconds: float
+    """The time until its next report is due."""
 
 
 class ContributionHeader(Struct, frozen=True, kw_only=True):
@@ -127,6 +140,8 @@ class Receipt(Struct, frozen=True, array_like=True):
     sketch: bytes
     squared_norms: bytes
     tensor_sketches: bytes
+    host: str = ""
+    """The one that uploaded it. The slice counts only while that host has the index."""
 
 
 class Refusal(Struct, frozen=True, array_like=True):
@@ -295,6 +310,21 @@ class ReplicaStatus(Struct, frozen=True):
         return generation in self.dropped_generations and not self.resumption.knows_generation(generation)
 
 
+class HostStates(Struct, frozen=True, kw_only=True):
+    """The worker hosts that may need the operator's attention. Each dictionary has their indices in that state."""
+
+    absent: dict[str, list[int]] = {}
+    """Not connected to the leader. A spare that does not report has no indices."""
+    hung: dict[str, list[int]] = {}
+    """Connected, but missing from the last two rounds or from an overdue one."""
+    spare: list[str] = []
+    """Waiting, and able to take over another index."""
+    taken_over: dict[str, list[int]] = {}
+    """In place of the host that the cluster file lists."""
+    drained: dict[str, list[int]] = {}
+    revoked: list[str] = []
+
+
 class RunStatus(Struct, frozen=True, kw_only=True):
     """The leader's view of the run."""
 
@@ -313,6 +343,7 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     revoked: list[int]
     remaining_seconds: float | None
     """Estimated time to the final commit."""
+    hosts: HostStates = HostStates()
     membership_problem: str | None = None
     """Why the workers, the quorum or the replicas of the cluster file are not in force."""
     failed_after_round: int | None = None

@@ -77,6 +77,12 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         """The indices of each host that has any."""
         return self.group_by_host(range(len(self.hosts)))
 
+    @cached_property
+    def all_hosts(self) -> frozenset[str]:
+        """Every host that is or was part of the run."""
+        former_hosts = (handover.former_host for handover in self.handovers)
+        return frozenset((*self.listed_hosts, *self.hosts, *former_hosts, *(spare.host for spare in self.spares)))
+
     @property
     def counted_indices(self) -> set[int]:
         """The indices in use, which the default quorum follows. Absent and revoked workers are among them."""
@@ -88,11 +94,6 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         for index in sorted(indices):
             groups[self.hosts[index]].append(index)
         return dict(groups)
-
-    def has_host(self, host: str) -> bool:
-        """Returns whether `host` is or was part of the run."""
-        former_hosts = [handover.former_host for handover in self.handovers]
-        return host in (*self.listed_hosts, *self.hosts, *former_hosts, *(spare.host for spare in self.spares))
 
     def find_revoked_indices(self, revocations: Collection[Revocation] = ()) -> frozenset[int]:
         """Returns the indices whose current host is revoked, by `revoked_hosts` or by `revocations`."""

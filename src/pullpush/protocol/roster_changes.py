@@ -11,7 +11,7 @@ from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import compute_default_quorum
 from pullpush.errors import RefusedError
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.roster import Handover, Roster, Spare
+from pullpush.protocol.roster import Handover, Revocation, Roster, Spare, select_hosts
 
 _SHIFT_REMEDY = (
     "a worker index never shifts, so undo that edit of [[workers]]. To replace a host, change `host` in its entry; "
@@ -87,7 +87,7 @@ def resolve_hosts(roster: Roster, targets: Iterable[int | str]) -> set[str]:
     """Returns the hosts that `targets` name, each by a worker index or by its own name."""
     hosts = set()
     for target in targets:
-        if isinstance(target, str) and not roster.has_host(target):
+        if isinstance(target, str) and target not in roster.all_hosts:
             raise RefusedError("unknown-worker", f"the run has no worker host or spare {target!r}")
         if isinstance(target, int) and not 0 <= target < len(roster.hosts):
             raise RefusedError(
@@ -214,24 +214,32 @@ def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waitin
     return replace(membership, roster=roster)
 
 
-def add_revoked_hosts(membership: Membership, hosts: Iterable[str]) -> Membership:
-    """Returns `membership` with `hosts` revoked. Their indices stay in use, so the quorum does not change."""
+def add_revocations(membership: Membership, revocations: Collection[Revocation]) -> Membership:
+    """Returns `membership` with `revocations`. Revoked indices stay in use, so the quorum does not change."""
     roster = get_roster(membership)
-    return replace(membership, roster=replace(roster, revoked_hosts=tuple(sorted({*roster.revoked_hosts, *hosts}))))
+    hosts = select_hosts(revocations).union(roster.revoked_hosts)
+    indices = {index for index in revocations if isinstance(index, int)}.union(membership.revoked_workers)
+    roster = replace(roster, revoked_hosts=tuple(sorted(hosts)))
+    return replace(membership, roster=roster, revoked_workers=tuple(sorted(indices)))
 
 
 def find_revocation_problem(membership: Membership, hosts: Set[str], waiting_hosts: Set[str]) -> str | None:
     """Returns why `hosts` cannot be revoked: too few workers would remain, even after the waiting spares' takeovers."""
-    revoked = add_revoked_hosts(membership, hosts)
+    revoked = add_revocations(membership, hosts)
     if _list_usable_indices(revoked) == _list_usable_indices(membership):
         return None
-    vacant_indices = get_roster(revoked).find_revoked_indices(membership.revoked_workers)
-    if (count := len(_list_usable_indices(plan_takeovers(revoked, vacant_indices, waiting_hosts)))) < membership.quorum:
+    if (count := count_usable_indices(revoked, waiting_hosts)) < membership.quorum:
         return (
             f"{count} workers would remain, fewer than the quorum of {membership.quorum}, and revoking cannot be "
             "undone; first lower run.quorum, add workers or start a spare"
         )
     return None
+
+
+def count_usable_indices(membership: Membership, waiting_hosts: Set[str]) -> int:
+    """Returns how many indices can contribute once `waiting_hosts` have taken over those of the revoked hosts."""
+    vacant_indices = get_roster(membership).find_revoked_indices(membership.revoked_workers)
+    return len(_list_usable_indices(plan_takeovers(membership, vacant_indices, waiting_hosts)))
 
 
 def _list_usable_indices(membership: Membership) -> set[int]:

@@ -1,4 +1,4 @@
-"""What one worker identity may cost one server. See journal/worker-budget.md.
+"""What one worker certificate may cost one server. See journal/worker-budget.md.
 
 An honest worker's traffic grows with the round rate and the model, so no fixed rate fits. Each resource is therefore
 a token bucket that refills slowly with time and by an honest worker's needs with every round.
@@ -52,10 +52,14 @@ class _Bucket:
 
 
 class Budget:
-    """One worker's token buckets. A bucket's balance can be negative, since some costs are known only afterwards."""
+    """One certificate's token buckets. A balance can be negative, since some costs are known only afterwards."""
 
-    def __init__(self, worker: int, limits: Mapping[Resource, Limit]) -> None:
+    def __init__(self, worker: int | str, limits: Mapping[Resource, Limit]) -> None:
         self.worker = worker
+        """The index or the host that the certificate names."""
+        self.label = f"{'host' if isinstance(worker, str) else 'worker'} {worker}"
+        self.worker_count = 1
+        """The workers that share the certificate. It multiplies each capacity and each rate per second."""
         self.limits = limits
         self._buckets = {resource: _Bucket() for resource in limits}
         self._refunded = Signal()
@@ -71,10 +75,10 @@ class Budget:
         if bucket.queue.locked():
             self._refunded.notify()
 
-    def grant_round(self) -> None:
-        """Adds what an honest worker needs for one round."""
+    def grant_round(self, worker_count: int = 1) -> None:
+        """Adds what `worker_count` honest workers need for one round."""
         for resource, limit in self.limits.items():
-            self.refund(resource, limit.per_round)
+            self.refund(resource, worker_count * limit.per_round)
 
     def is_exhausted(self, resource: Resource) -> bool:
         """Returns whether less than one token is left."""
@@ -87,29 +91,30 @@ class Budget:
             while (deficit := self._compute_deficit(resource)) > 0:
                 if time.monotonic() >= bucket.warned_at + _WARNING_INTERVAL_SECONDS:
                     bucket.warned_at = time.monotonic()
-                    _logger.warning("worker %d is throttled: it exceeded its budget of %s", self.worker, resource)
+                    _logger.warning("%s is throttled: it exceeded its budget of %s", self.label, resource)
                 # The event loop's timers have a resolution of 1 ms.
-                await self._refunded.wait(deficit / self.limits[resource].per_second + 0.001)
+                await self._refunded.wait(deficit / (self.worker_count * self.limits[resource].per_second) + 0.001)
 
     def _compute_deficit(self, resource: Resource) -> float:
-        return self._refill(resource).spent + 1 - self.limits[resource].capacity
+        return self._refill(resource).spent + 1 - self.worker_count * self.limits[resource].capacity
 
     def _refill(self, resource: Resource) -> _Bucket:
         bucket = self._buckets[resource]
         now = time.monotonic()
-        bucket.spent = max(bucket.spent - (now - bucket.refilled_at) * self.limits[resource].per_second, 0)
+        rate = self.worker_count * self.limits[resource].per_second
+        bucket.spent = max(bucket.spent - (now - bucket.refilled_at) * rate, 0)
         bucket.refilled_at = now
         return bucket
 
 
-class Budgets(dict[int, Budget]):
-    """A server's budgets by worker index. They outlive connections, and only the authority can add an identity."""
+class Budgets(dict[int | str, Budget]):
+    """A server's budgets by `Budget.worker`. They outlive connections, and only the authority can add one."""
 
     def __init__(self) -> None:
         super().__init__()
         self._limits = BASE_LIMITS
 
-    def __missing__(self, worker: int) -> Budget:
+    def __missing__(self, worker: int | str) -> Budget:
         return self.setdefault(worker, Budget(worker, self._limits))
 
     def set_limits(self, limits: Mapping[Resource, Limit]) -> None:

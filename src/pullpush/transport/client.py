@@ -23,6 +23,7 @@ from pullpush.transport.sockets import create_client_socket
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
 
 VERSION_HEADER = "Pullpush-Version"
+WORKER_HEADER = "Pullpush-Worker"
 CONTRIBUTION_HEADER = "Pullpush-Contribution"
 MAX_MESSAGE_BYTES = 256 * 2**20
 CONNECT_TIMEOUT_SECONDS = 5.0
@@ -69,9 +70,10 @@ class Transport:
         )
         # A worker subscribes to every coordinator at once, so an early retry would only add handshakes.
         subscribe_seconds = MAX_WORKER_CONNECT_TIMEOUT_SECONDS if self._is_worker else CONNECT_TIMEOUT_SECONDS
+        worker_headers = {} if identity.index is None else {WORKER_HEADER: str(identity.index)}
         self._session = aiohttp.ClientSession(
             connector=connector,
-            headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
+            headers={VERSION_HEADER: str(PROTOCOL_VERSION), **worker_headers},
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=CHUNK_SIZE,

@@ -3,19 +3,23 @@
 etcd has a certificate authority of its own, so no worker's certificate is valid there.
 """
 
+import os
 import secrets
 import ssl
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from pullpush.config import Config
+from pullpush.config import Config, get_worker_name
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
 
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 SKETCH_SEED_FILE = "sketch.seed"
+HOST_VARIABLE = "PULLPUSH_HOST"
+HOST_URI_PREFIX = "pullpush:host:"
+"""A worker host's certificate has its name in a URI, since a common name is limited to 64 bytes."""
 _CHECKED_SEED_PREFIX = b"\t"  # It survives a truncation, and every release ignores it.
 _SEED_MODULUS = 2**61 - 1  # A prime. A generated seed has the remainder 1, so a changed digit shows.
 _MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with any remainder.
@@ -23,15 +27,22 @@ _MIN_CHECKED_SEED = 2**128  # Releases up to 0.2.1 generated smaller seeds, with
 
 @dataclass(frozen=True)
 class Identity:
-    """A role and a name: the common name `<role>:<name>` of a certificate. A worker's name is its index."""
+    """A role and a name: the common name `<role>:<name>` of a certificate.
+
+    A worker's name is that of its host if `is_host`. Otherwise it is the only index that the certificate can use, as
+    on 127.0.0.1 and in the bundles of releases up to 0.2.3.
+    """
 
     role: str
     name: str
+    is_host: bool = False
+    index: int | None = field(default=None, compare=False)
+    """The worker index that a host's requests name."""
 
     @property
     def file_name(self) -> str:
         """The file with this identity's certificate and key."""
-        return f"{self.role}-{self.name}.pem"
+        return f"{'host' if self.is_host else self.role}-{self.name}.pem"
 
     @property
     def authority(self) -> str:
@@ -46,6 +57,35 @@ class Identity:
 
 OPERATOR = Identity("operator", "default")
 ETCD_CLIENT = Identity("log", "client")
+
+
+def get_host_identity(host: str, index: int | None = None) -> Identity:
+    """Returns the identity that `init` certifies for a worker host or a spare, as worker `index` if that is given."""
+    if index is not None and host == get_worker_name(index):
+        return Identity("worker", str(index))
+    return Identity("worker", host, is_host=True, index=index)
+
+
+def list_worker_identities(config: Config) -> dict[Identity, str]:
+    """Returns the identities of the hosts that are not revoked, each with the `host` of its entry."""
+    machines = (group.host for group in config.document.workers for _ in range(group.count))
+    workers = [
+        (get_host_identity(host, index), machine)
+        for index, (host, machine) in enumerate(zip(config.worker_hosts, machines, strict=True))
+        if host not in config.revoked_hosts and index not in config.revoked_workers
+    ]
+    spares = [spare.host for spare in config.document.spares if spare.host not in config.revoked_hosts]
+    return dict(workers) | {get_host_identity(host): host for host in spares}
+
+
+def find_worker_identity(config: Config, index: int, host: str | None = None) -> Identity:
+    """Returns worker `index` on `host`, or else on the launcher's host, or else on the one that the file lists."""
+    identity = get_host_identity(host or os.environ.get(HOST_VARIABLE) or config.worker_hosts[index], index)
+    stored = Identity("worker", str(index))  # A bundle of a release up to 0.2.3 has only these.
+    has_host_file, has_stored_file = (
+        (config.credentials_directory / candidate.file_name).exists() for candidate in (identity, stored)
+    )
+    return stored if has_stored_file and not has_host_file else identity
 
 
 def get_credentials_path(config: Config, file_name: str) -> Path:

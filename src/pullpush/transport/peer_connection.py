@@ -12,7 +12,7 @@ from aiohttp import web
 
 from pullpush.concurrency import start_task
 from pullpush.transport.budget import Budget, Budgets, Resource, current_budget
-from pullpush.transport.credentials import Identity
+from pullpush.transport.credentials import HOST_URI_PREFIX, Identity
 from pullpush.transport.tls import TlsConnection
 
 MAX_CONNECTIONS_PER_WORKER = 96
@@ -56,11 +56,20 @@ class FrameCounter:
 
 
 class WorkerAccounts:
-    """What a server keeps about each worker across its connections."""
+    """What a server keeps about each worker certificate across its connections."""
 
-    def __init__(self) -> None:
+    def __init__(self, count_indices: Callable[[str], int] = lambda _: 1) -> None:
         self.budgets = Budgets()
-        self.connections = defaultdict[int, list["PeerConnection"]](list)
+        self.connections = defaultdict[int | str, list["PeerConnection"]](list)
+        self._count_indices = count_indices
+
+    def update_budget(self, peer: Identity) -> Budget:
+        """Returns a worker's budget. That of a host grows with the indices that `count_indices` gives it."""
+        if not peer.is_host:
+            return self.budgets[int(peer.name)]
+        budget = self.budgets[peer.name]
+        budget.worker_count = max(self._count_indices(peer.name), 1)
+        return budget
 
 
 class PeerConnection(TlsConnection):
@@ -92,6 +101,8 @@ class PeerConnection(TlsConnection):
 
     def register_request(self, request: web.BaseRequest) -> None:
         """Allows the bytes of a request that is being dispatched."""
+        if self.budget:
+            self._accounts.update_budget(self.peer)
         if "Transfer-Encoding" in request.headers:
             self._abort_worker("a chunked body")
         if "Upgrade" in request.headers and request.content_length:  # aiohttp would parse the body as frames.
@@ -115,7 +126,9 @@ class PeerConnection(TlsConnection):
         certificate: Any = self._tls.getpeercert()
         self.peer = Identity(*certificate["subject"][0][0][1].split(":"))
         if self.peer.role == "worker":
-            self._admit_worker(self._accounts.budgets[int(self.peer.name)])
+            for _, uri in certificate.get("subjectAltName", ()):
+                self.peer = Identity("worker", uri.removeprefix(HOST_URI_PREFIX), is_host=True)
+            self._admit_worker(self._accounts.update_budget(self.peer))
         self._socket.set_write_buffer_limits(_WORKER_WRITE_BUFFER_SIZE if self.budget else _SERVER_WRITE_BUFFER_SIZE)
         self._context.run(super()._start_application)
 
@@ -124,8 +137,8 @@ class PeerConnection(TlsConnection):
         self._context.run(current_budget.set, budget)
         connections = self._accounts.connections[budget.worker]
         connections.append(self)
-        if len(connections) > MAX_CONNECTIONS_PER_WORKER:
-            connections.pop(0)._abort_worker(f"more than {MAX_CONNECTIONS_PER_WORKER} connections")
+        if len(connections) > (max_count := MAX_CONNECTIONS_PER_WORKER * budget.worker_count):
+            connections.pop(0)._abort_worker(f"more than {max_count} connections")
         self._charge_budget("received bytes", 0)
         if budget.is_exhausted("connections"):
             self._pause_until_refill(budget, "connections", cost=1)
@@ -168,5 +181,5 @@ class PeerConnection(TlsConnection):
 
     def _abort_worker(self, cause: str) -> None:
         if self.budget and not self.is_closing():
-            self._context.run(_logger.warning, "closed a connection of worker %d: %s", self.budget.worker, cause)
+            self._context.run(_logger.warning, "closed a connection of %s: %s", self.budget.label, cause)
             self.abort()

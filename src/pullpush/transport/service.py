@@ -16,15 +16,22 @@ from aiohttp import web
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import race
-from pullpush.config import Config
+from pullpush.config import Config, get_worker_name
 from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import MembershipConfig
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.records import Manifest
+from pullpush.protocol.roster import Roster
 from pullpush.protocol.routes import MessageRoute, Reply, Request, Route
 from pullpush.transport.budget import Budget
-from pullpush.transport.client import MAX_MESSAGE_BYTES, VERSION_HEADER, WEBSOCKET_PING_SECONDS, Transport
+from pullpush.transport.client import (
+    MAX_MESSAGE_BYTES,
+    VERSION_HEADER,
+    WEBSOCKET_PING_SECONDS,
+    WORKER_HEADER,
+    Transport,
+)
 from pullpush.transport.credentials import Identity, create_tls_context
 from pullpush.transport.link_probe import measure_link_rate
 from pullpush.transport.peer_connection import PeerConnection, WorkerAccounts
@@ -62,6 +69,13 @@ class Call:
         """The budget of the caller, which must be a worker."""
         assert self.connection.budget is not None
         return self.connection.budget
+
+    def parse_worker_index(self) -> int:
+        """Returns the index that the calling worker claims. `Service.get_worker_index` checks it."""
+        text = self.request.headers.get(WORKER_HEADER, "") if self.peer.is_host else self.peer.name
+        if not re.fullmatch("[0-9]{1,9}", text):
+            raise RefusedError("malformed", f"the header {WORKER_HEADER} must have a worker index")
+        return int(text)
 
     async def read_body(self) -> Bytes:
         """Returns the whole body."""
@@ -110,8 +124,9 @@ class Service(ABC):
         self.transport = Transport(config, self.identity)
         self.membership_config = MembershipConfig()
         self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
-        self._request_counts: Counter[int] = Counter()
-        self._accounts = WorkerAccounts()
+        self._request_counts: Counter[int | str] = Counter()
+        self._file_roster = config, Roster.from_config(config)
+        self._accounts = WorkerAccounts(lambda host: len(self.roster.host_indices.get(host, ())))
         self.budgets = self._accounts.budgets
         self.add_message_route(routes.PING, self._handle_ping)
         self.add_route(routes.PROBE, self._handle_probe)
@@ -121,6 +136,15 @@ class Service(ABC):
     def config(self) -> Config:
         """The newest valid version of the cluster file, with the run's membership if this server knows it."""
         return self.membership_config.resolve_config(self.transport.config)
+
+    @property
+    def roster(self) -> Roster:
+        """The run's roster if this server knows it, and else that of its cluster file."""
+        if (membership := self.membership_config.membership) and membership.roster:
+            return membership.roster
+        if self._file_roster[0] is not (config := self.transport.config):
+            self._file_roster = config, Roster.from_config(config)
+        return self._file_roster[1]
 
     @abstractmethod
     async def run(self) -> None:
@@ -146,13 +170,18 @@ class Service(ABC):
 
         self.add_route(route, handle_message)
 
+    def get_host(self, call: Call) -> str:
+        """Returns the calling worker's host. A certificate that names an index belongs to that index's first host."""
+        if call.peer.is_host:
+            return call.peer.name
+        index, first_hosts = int(call.peer.name), self.roster.first_hosts
+        return first_hosts[index] if index < len(first_hosts) else get_worker_name(index)
+
     def get_worker_index(self, call: Call, revoked: Collection[int]) -> int:
-        """Returns the calling worker's index. Refuses one that is unknown or revoked."""
-        index = int(call.peer.name)
-        if index >= self.config.worker_count:
-            raise RefusedError("unknown-worker", f"{self.name} knows of {self.config.worker_count} workers")
-        if index in revoked:
-            raise RefusedError("revoked", f"the operator revoked worker {index}")
+        """Returns the calling worker's index. Refuses one that its host may not use, or that is in `revoked`."""
+        index = call.parse_worker_index()
+        if refusal := self.roster.find_refusal(self.get_host(call), index, revoked):
+            raise RefusedError(*refusal)
         return index
 
     async def serve(self) -> None:
@@ -191,7 +220,7 @@ class Service(ABC):
         await budget.wait_for_token("requests")
         await budget.wait_for_token("failed requests")
         budget.spend("failed requests")
-        if self._request_counts[budget.worker] >= MAX_REQUESTS_PER_WORKER:
+        if self._request_counts[budget.worker] >= MAX_REQUESTS_PER_WORKER * budget.worker_count:
             raise RefusedError("busy", f"a worker may have {MAX_REQUESTS_PER_WORKER} requests in flight")
         self._request_counts[budget.worker] += 1
         try:

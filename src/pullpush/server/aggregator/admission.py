@@ -25,16 +25,20 @@ class Admission:
         service.add_route(routes.CONTRIBUTE, self._handle_contribute)
 
     async def _handle_contribute(self, call: Call) -> bool:
-        worker = int(call.peer.name)
+        worker, host = call.parse_worker_index(), self._service.get_host(call)
         (index,) = msgspec.convert(call.arguments, tuple[int], strict=False)
         try:
             header = msgspec.json.decode(call.request.headers.get(CONTRIBUTION_HEADER, ""), type=ContributionHeader)
             self._service.get_worker_index(call, self._state.revoked)
             await self._state.wait_for_order(lambda: self._is_routed_here(worker, index, header))
+            self._service.get_worker_index(call, self._state.revoked)  # An order may have moved the index meanwhile.
             uploads = self._check_contribution(worker, index, header, call.request.content_length)
-            receipt = await uploads.receive(worker, index, header, call.request.content)
+            receipt = await uploads.receive(worker, index, header, call.request.content, host)
         except RefusedError as error:
-            self._report_refusal(Refusal(worker, index, header.round, error.reason))
+            hosts = self._service.roster.hosts
+            # A host must not be able to add refusals to the record of an index that is not its own.
+            if hosts[worker] == host if worker < len(hosts) else not call.peer.is_host:
+                self._report_refusal(Refusal(worker, index, header.round, error.reason))
             raise
         except (asyncio.CancelledError, ConnectionError):  # The worker closed the connection.
             if not call.request.content.is_eof() and not self._state.is_committed(header.round):

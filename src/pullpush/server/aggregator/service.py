@@ -137,9 +137,10 @@ class Aggregator(Service):
         state.changed.notify()
 
     def _grant_round(self) -> None:
+        host_indices = self.roster.host_indices
         for worker, budget in self.budgets.items():
-            if worker not in self._state.revoked:
-                budget.grant_round()
+            indices = host_indices.get(worker, ()) if isinstance(worker, str) else [worker]
+            budget.grant_round(sum(index not in self._state.revoked for index in indices))
 
     async def _handle_reduce(self, call: Call, plans: ReducePlan | list[ReducePlan]) -> dict[str, float]:
         """Returns the seconds after which each source's last site sum had arrived."""

@@ -68,16 +68,18 @@ class Uploads:
             raise RefusedError("missing", f"contributions to round {round_number} are no longer held")
         return [payloads[token] for token in tokens]
 
-    async def receive(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> Receipt | None:
-        """Reads, checks and holds a slice. Returns None for a repeat of the held one."""
+    async def receive(
+        self, worker: int, index: int, header: ContributionHeader, body: StreamReader, host: str = ""
+    ) -> Receipt | None:
+        """Reads, checks and holds a slice, in place of any from a former host. Returns None for a repeat."""
         key = worker, index
-        if held := self.held.get(key):
+        if (held := self.held.get(key)) and held.receipt.host == host:
             if held.receipt.header != header:
                 raise RefusedError("duplicate", f"worker {worker} already sent another contribution to this round")
             return None
         if previous := self._arriving.get(key):
             previous.cancel()
-        task = self._arriving[key] = asyncio.create_task(self._read_slice(worker, index, header, body))
+        task = self._arriving[key] = asyncio.create_task(self._read_slice(worker, index, header, body, host))
         try:
             await asyncio.wait([task])
         finally:
@@ -92,7 +94,9 @@ class Uploads:
         self.held[key] = task.result()
         return self.held[key].receipt
 
-    async def _read_slice(self, worker: int, index: int, header: ContributionHeader, body: StreamReader) -> HeldSlice:
+    async def _read_slice(
+        self, worker: int, index: int, header: ContributionHeader, body: StreamReader, host: str
+    ) -> HeldSlice:
         size = self.slicing.get_payload_size(index, self.bits)
         # Slices differ by up to a block. With one capacity for all, a new placement reuses the allocations.
         capacity = size if self.slicing.get_channel(index) else self._max_payload_size
@@ -109,7 +113,7 @@ class Uploads:
             # The traceback keeps the allocation until a full garbage collection, so each retry would add one.
             self._free_allocations[capacity].append(allocation)
             raise
-        return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measurements), payload, allocation)
+        return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measurements, host), payload, allocation)
 
     def _measure_payload(self, index: int, payload: Bytes) -> tuple[bytes, bytes, bytes]:
         if channel := self.slicing.get_channel(index):
