@@ -26,3 +26,11 @@ and rejecting both breaks the promise that a live run's archive is valid. Repeat
 
 **Tests.** `test_*_without_an_index_*` in `tests/inspection/test_archive.py`. The last row's incomplete archive is the expected failure
 `test_second_copy_of_a_truncated_archive_*` in `tests/cli/test_first_release_inputs.py`.
+
+## Release 0.3.0: the operator states the last round
+
+No file can decide the two pairs above, so the timings and modification times are no longer read. Every unfinished archive without an index fails `verify`, after its rounds have been checked,
+until `verify --last-round N` finds that they end at N and writes the index. `archive` refuses it too, since the copy would get an index that nobody stated, and `export` needs `--round`.
+The error does not offer the stored last round as N: that would restate the guess.
+
+**Cost.** One command for each complete archive of an unfinished run of release 0.1.0. The expected failure passes unchanged.

@@ -13,3 +13,22 @@ Renaming or deleting the copy hid its rounds again: on real processes the origin
 **Open.** If the copy's servers cannot see the original, the name still has the same address, as `localhost` or a floating address does, and no reader here has seen a later round, this machine holds no evidence of the move. Its directory is then the same as that of a run that was only stopped, which the manual promises to read. The two executions are: `stop` and then `export`; and `stop`, a copy to the other machine, more rounds and `stop` there, and then `export`. They differ in no file and no reply that this machine can get.
 
 Test: tests/inspection/test_data_origin.py.
+
+## Release 0.3.0: only a final round is a head
+
+Five signs of a move (an inode, an address, a list of paths, a round seen by a reader, and the head markers) each left a remainder, and the last one is undecidable. All five are deleted from the readers, about 150 lines.
+A directory now states a head only if its last round is final, since no round follows that one.
+
+| Read | While no replica answers, and the last stored round is not final | Why |
+|---|---|---|
+| `get_head`; `get_model`, `export` and `get_records` without a round; `wait` | `UnavailableError`, which names the stored round | The caller would take the result for the newest model. |
+| `log`, `report`, `verify`, `archive` | The stored rounds, with a warning | Each of these rounds is committed whatever happened elsewhere. Refusing `archive` would leave the only disks without a backup. |
+| `status` | The round, with `may_have_later_rounds` | An empty `round` would break scripts without an error. |
+| `metrics` | No round | A gauge has no room for the remark, and would go backwards. |
+| An archive with an index | Its last round | The index states it, and an archive never claims to be current. |
+
+A directory with another run's id now gives exit code 3 in every case. It gave 2 if the inode said that it was no copy.
+
+**Cost.** Exporting a stopped, unfinished run needs `--round`, and the refusal comes only after the 30 s in which the servers may answer.
+
+**Tests.** The expected failure asserted that the original refuses a head after an invisible copy went on. `test_unfinished_directory_serves_its_rounds_but_no_head` asserts that refusal for every such directory.

@@ -20,6 +20,7 @@ from msgspec import Meta, Struct
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings, Auto, SecondMoment
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
+from pullpush.paths import find_url_problem, parse_path
 
 CLUSTER_FILE_NAME = "cluster.toml"
 MAX_WORKER_COUNT = 4096
@@ -150,8 +151,9 @@ class Config:
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Config":
         """Reads and validates a cluster file."""
+        path = parse_path(path)
         try:
-            if not (text := Path(path).read_text(encoding="utf-8-sig")):
+            if not (text := path.read_text(encoding="utf-8-sig")):
                 raise ConfigError(f"{path} is empty; if a power loss cut its copy short, copy the whole bundle again")
             document = msgspec.convert(_upgrade_keys(tomllib.loads(text)), ClusterFile)
         except OSError as error:
@@ -162,7 +164,7 @@ class Config:
             raise ConfigError(f"{path}: not UTF-8 ({error}); save it in that encoding") from None
         except tomllib.TOMLDecodeError as error:
             raise ConfigError(f"{path}: not valid TOML: {error}{_quote_invalid_line(text, str(error))}") from None
-        return cls(document, Path(path))
+        return cls(document, path)
 
     @cached_property
     def worker_sites(self) -> list[str]:
@@ -244,6 +246,8 @@ class Config:
         for field in ("data_directory", "credentials_directory", "initial_model"):
             if not (text := getattr(run, field)) or re.search(r"[\x00-\x1f]", text):
                 return f"run.{field} = {text!r}; use a path that is not empty and has no control character"
+            if problem := find_url_problem(text):
+                return f"run.{field}: {problem}"
         if self.min_local_steps > run.local_steps:
             return f"run.min_local_steps = {run.min_local_steps} exceeds run.local_steps = {run.local_steps}; lower it"
         return None

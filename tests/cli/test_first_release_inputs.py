@@ -64,7 +64,6 @@ def test_defaults_that_a_template_copied_from_the_first_release_do_not_pin_a_new
     assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
 
 
-@pytest.mark.xfail(strict=True, reason="LOSS-11: the files equal those of a complete archive of a live run")
 def test_second_copy_of_a_truncated_archive_without_an_index_fails_verification(tmp_path):
     archive = shutil.copytree(Path(__file__).parents[1] / "inspection" / "stored_run", tmp_path / "copy")
     truncate_history(archive, 4)

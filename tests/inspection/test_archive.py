@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import time
 
 import pytest
 
@@ -39,49 +38,47 @@ def test_interrupted_archive_is_refused_until_it_is_completed(archive, tmp_path,
 def test_archive_of_an_unfinished_run_verifies_and_says_so(archive, tmp_path):
     assert "not finished" not in run_command("verify", archive)
     truncate_history(archive, 4)
-    Store(archive).write_timings(Store(archive).read_timings()[:4])
+    run_command("verify", archive, "--last-round", 4)
     copy = tmp_path / "copy"
     for arguments in [("verify", archive), ("archive", archive, copy), ("verify", copy)]:
         assert "the run had not finished at round 4" in run_command(*arguments)
         assert read_json(*arguments)["is_final"] is False
 
 
-def truncate_unindexed_archive(archive, timed_round_count, *, are_timings_newer):
-    """Leaves rounds 0 to 4. Release 0.1.0 appended the timings as the last step of a copy."""
+@pytest.mark.parametrize("are_timings_newer", [False, True])
+@pytest.mark.parametrize("timed_round_count", [0, 2, 4, 6])
+def test_unfinished_archive_without_an_index_opens_but_fails_verification(
+    archive, tmp_path, timed_round_count, are_timings_newer
+):
+    """LOSS-11: neither the timings nor a modification time can prove it complete."""
     truncate_history(archive, 4)
     store = Store(archive)
     store.write_timings(store.read_timings()[:timed_round_count])
     os.utime(store.rounds_directory if are_timings_newer else archive / "timings.jsonl", (1, 1))
+    model = tmp_path / "model.safetensors"
+    for arguments in [("verify", archive), ("export", archive, "-o", model), ("archive", archive, tmp_path / "copy")]:
+        with pytest.raises(IntegrityError, match=r"may be incomplete: its last round, 4,.*verify --last-round"):
+            run_command(*arguments)
+    assert read_json("status", archive)["round"] == 4
+    assert read_json("export", archive, "-o", model, "--round", 4)["round"] == 4
 
 
-@pytest.mark.parametrize("timed_round_count", [0, 1, 5, 6])
-def test_interrupted_archive_without_an_index_fails_verification(archive, timed_round_count):
-    truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=False)
-    with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,") as error:
-        run_command("verify", archive)
-    (archive / "archive.json").write_text(str(error.value).split(" write ")[1].split()[0])
-    assert read_json("verify", archive)["round"] == 4
-
-
-@pytest.mark.parametrize("timed_round_count", [2, 4, 6])
-def test_archive_of_a_live_run_without_an_index_verifies_but_is_not_called_complete(archive, caplog, timed_round_count):
-    truncate_unindexed_archive(archive, timed_round_count, are_timings_newer=True)
-    assert read_json("verify", archive)["round"] == 4
-    assert "unknown whether rounds after 4" in caplog.text
-
-
-def test_copy_of_an_interrupted_archive_without_an_index_fails_verification(archive):
-    truncate_unindexed_archive(archive, 1, are_timings_newer=False)
-    os.utime(archive / "timings.jsonl", (time.time() + 1,) * 2)  # As after a `cp -r` that copies this file last.
-    with pytest.raises(IntegrityError, match="is incomplete: its last round, 4,"):
-        run_command("verify", archive)
-
-
-def test_extension_without_an_index_that_stopped_inside_a_round_fails_verification(archive):
-    truncate_unindexed_archive(archive, 4, are_timings_newer=False)
-    Store(archive).write_aggregate(5, "1-a", [b"aggregate"])
-    with pytest.raises(IntegrityError, match="a file of round 5"):
-        run_command("verify", archive)
+def test_last_round_writes_an_index_only_if_the_intact_rounds_end_there(archive):
+    truncate_history(archive, 4)
+    with pytest.raises(IntegrityError, match="end at round 4, expected 6"):
+        run_command("verify", archive, "--last-round", 6)
+    with pytest.raises(ConfigError, match="end at round 4, expected 3"):
+        run_command("verify", archive, "--last-round", 3)
+    (path,) = archive.glob("rounds/*3.*.aggregate")
+    hidden_path = path.rename(archive / "hidden")
+    with pytest.raises(IntegrityError, match="aggregate"):
+        run_command("verify", archive, "--last-round", 4)
+    assert not (archive / "archive.json").exists()
+    hidden_path.rename(path)
+    assert read_json("verify", archive, "--last-round", 4) == read_json("verify", archive)
+    truncate_history(archive, 3)
+    with pytest.raises(IntegrityError, match="ends at round 3 of 4"):
+        run_command("verify", archive, "--last-round", 3)
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -143,6 +140,7 @@ def test_rounds_that_remain_from_another_archive_are_not_exported(archive, tmp_p
     other = shutil.copytree(archive, tmp_path / "other")
     truncate_history(other, 2)
     Store(other).write_timings(Store(other).read_timings()[:2])
+    run_command("verify", other, "--last-round", 2)
     run_command("archive", other, shorter)
     shutil.copytree(shorter, archive, dirs_exist_ok=True)
     assert read_json("export", archive, "-o", model)["round"] == 6  # An earlier copy of the same history is harmless.

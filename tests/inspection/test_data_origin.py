@@ -1,163 +1,73 @@
-"""While no replica answers, only the directory that the servers use can state the head."""
+"""While no replica answers, a run's directory states a head only if that is final. WRONG-27."""
 
 import shutil
-import socket
 
 import pytest
 
 import pullpush
 from pullpush.config import Config
-from pullpush.errors import ConfigError, UnavailableError
+from pullpush.errors import UnavailableError
 from pullpush.launcher.deploy import host
-from pullpush.server.replica.head_marker import HeadMarker
-from tests.inspection.histories import truncate_history
-from tests.inspection.test_local_directories import cluster as cluster
+from tests.inspection.commands import read_json, run_command
 from tests.inspection.test_local_directories import create_stopped_run
 
 
 @pytest.fixture
 def run(archive, tmp_path, monkeypatch):
-    """A run that `pullpush server` served up to round 5."""
+    """A run that `pullpush server` served up to round 5 of 6. Nothing shows whether it went on in a copy."""
     monkeypatch.setattr(host, "_supervise", lambda *_, **__: None)
     directory = create_stopped_run(tmp_path / "run", archive, [5] * 3)
     (directory / "credentials" / "run.id").write_text("first")
-    serve_directory(directory)
+    config = Config.load(directory / "cluster.toml")
+    host.run_servers(config, config.get_servers("replica")[0].host)
     return directory
 
 
-def serve_directory(directory):
-    config = Config.load(directory / "cluster.toml")
-    host.run_servers(config, config.get_servers("replica")[0].host)
-
-
-def read_head_round(directory):
-    with pullpush.Client(directory / "cluster.toml", timeout_seconds=0) as client:
-        return client.get_head().round
-
-
-def test_copy_serves_its_rounds_but_no_head_until_servers_use_it(run, tmp_path):
-    copy = shutil.copytree(run, tmp_path / "copy")
-    with pullpush.Client(copy / "cluster.toml", timeout_seconds=0) as client:
-        for read in (client.get_head, client.get_model, lambda: client.get_model(6)):
-            with pytest.raises(UnavailableError, match="is a copy"):
-                read()
-        assert client.export(tmp_path / "model.safetensors", 5).round == 5
-        assert len(list(client.verify())) == 6
-    serve_directory(copy)
-    assert read_head_round(copy) == read_head_round(run.rename(tmp_path / "renamed")) == 5
-
-
-def test_directory_that_ends_before_a_head_marker_has_no_head(run):
-    """WRONG-119: the old files under the mount point of a disk that is not mounted."""
+def test_unfinished_directory_serves_its_rounds_but_no_head(run, tmp_path):
+    path = tmp_path / "model.safetensors"
     with pullpush.Client(run / "cluster.toml", timeout_seconds=0) as client:
-        HeadMarker(client.config, "replica-0").record_head(client.get_head())
-    assert read_head_round(run) == 5
-    for directory in run.glob("data/replica-*"):
-        truncate_history(directory, 4)
-    with pytest.raises(UnavailableError, match="ends at round 4"):
-        read_head_round(run)
+        for _ in range(2):  # A read by number must not make its round the head.
+            reads = (client.get_head, client.get_model, client.get_records, lambda: client.export(path))
+            for read in (*reads, lambda: client.get_model(6)):
+                with pytest.raises(UnavailableError, match=r"may have later rounds.*--round 5"):
+                    read()
+            assert client.export(path, 5).round == 5
+        assert next(client.follow_commits(5)).round == 5
+        assert len(client.get_timings()) >= 5
 
 
-def test_reader_finds_the_head_markers_of_a_bundle_with_an_absolute_data_directory(run, tmp_path):
-    """WRONG-222"""
-    path = run / "cluster.toml"
-    path.write_text(path.read_text().replace('data_directory = "data"', f'data_directory = "{run}/data"'))
-    bundle = shutil.copytree(run, tmp_path / "bundle", ignore=shutil.ignore_patterns("data"))
-    serve_directory(bundle)
-    with pullpush.Client(path, timeout_seconds=0) as client:
-        HeadMarker(Config.load(bundle / "cluster.toml"), "replica-0").record_head(client.get_head())
-    assert read_head_round(run) == 5
-    for directory in run.glob("data/replica-*"):
-        truncate_history(directory, 4)
-    with pytest.raises(UnavailableError, match="ends at round 4"):
-        read_head_round(run)
+def test_commands_that_cover_the_stored_rounds_say_that_there_may_be_later_ones(run, tmp_path, caplog):
+    page = tmp_path / "report.html"
+    for arguments in [("verify", run), ("archive", run, tmp_path / "copy"), ("log", run), ("report", run, "-o", page)]:
+        caplog.clear()
+        assert '": 5' in run_command(*arguments, "--json"), arguments
+        assert "Any rounds after 5 are left out" in caplog.text, arguments
+    assert "may have rounds after round 5" in page.read_text()
+    status = read_json("status", run)
+    assert (status["round"], status["may_have_later_rounds"]) == (5, True)
+    assert "the run may have later rounds" in run_command("status", run)
+    assert "pullpush_round " not in run_command("metrics", run)
 
 
-def test_directory_of_a_replaced_host_has_no_head(run):
-    path = run / "cluster.toml"
-    path.write_text(path.read_text().replace(Config.load(path).get_servers("replica")[0].host, "127.0.0.77"))
-    with pytest.raises(UnavailableError, match="is a copy"):
-        read_head_round(run)
+def test_final_round_is_the_head_of_any_copy(archive, tmp_path, caplog):
+    copy = shutil.copytree(create_stopped_run(tmp_path / "run", archive, [6] * 3), tmp_path / "copy")
+    assert read_json("export", copy, "-o", tmp_path / "model.safetensors")["round"] == 6
+    assert read_json("verify", copy)["is_final"] and not caplog.text
+    assert not read_json("status", copy)["may_have_later_rounds"]
 
 
-def test_directory_of_an_earlier_release_has_a_head_only_on_its_machine(run):
-    for path in run.glob("data/*.origin"):
-        path.unlink()
-    assert read_head_round(run) == 5
-    next(run.glob("data/server-*.lock")).write_text("1 another-machine")
-    with pytest.raises(UnavailableError, match="is a copy"):
-        read_head_round(run)
+def test_directory_of_one_replica_is_archived_but_needs_a_round_for_an_export(run, tmp_path):
+    directory = run / "data" / "replica-0"
+    (directory / "rounds" / "00000005.1-a.filter").touch()
+    with pytest.raises(UnavailableError, match="--round 5"):
+        run_command("export", directory, "-o", tmp_path / "model.safetensors")
+    assert read_json("archive", directory, tmp_path / "copy")["round"] == 5
 
 
-def test_directory_of_another_run_is_refused(run):
+def test_directory_of_another_run_is_not_read(run):
     (run / "credentials" / "run.id").write_text("second")
-    with pytest.raises(ConfigError, match=r"another run\.id"):
-        read_head_round(run)
-
-
-def test_directory_has_no_head_while_its_host_name_leads_to_another_machine(run, monkeypatch):
-    address = "192.0.2.1"  # Reserved for documentation. No socket gets it.
-    resolve = socket.getaddrinfo
-
-    def resolve_elsewhere(host, port, *arguments, **options):
-        if options.get("type") == socket.SOCK_DGRAM:
-            return [(socket.AF_INET, socket.SOCK_DGRAM, 0, "", (address, 0))]
-        return resolve(host, port, *arguments, **options)
-
-    monkeypatch.setattr(socket, "getaddrinfo", resolve_elsewhere)
-    monkeypatch.setattr("pullpush.storage.data_origin._is_local_address", lambda _: False)
-    assert read_head_round(run) == 5  # The server had a loopback address, and this reader shares its file system.
-    serve_directory(run)
-    assert read_head_round(run) == 5
-    address = "192.0.2.2"
-    with pytest.raises(UnavailableError, match="is a copy"):
-        read_head_round(run)
-
-
-def test_directory_has_no_head_once_a_reader_has_seen_a_later_round(cluster, tmp_path):
-    original = shutil.copytree(tmp_path / "run", tmp_path / "original", ignore=shutil.ignore_patterns("data"))
-    with pullpush.Client(cluster.config.path) as client:
-        for index in range(3):
-            client.archive(directory := original / "data" / f"replica-{index}")
-            truncate_history(directory, 2)
-    with pullpush.Client(original / "cluster.toml") as client:
-        assert client.get_head().round == 5
-    cluster.stop()
-    with pytest.raises(UnavailableError, match="may have later rounds"):
-        read_head_round(original)
-
-
-ANOTHER_MACHINE = pytest.mark.xfail(strict=True, reason="WRONG-27: nothing shows that a remote copy has taken over")
-
-
-@pytest.mark.parametrize("is_visible", [True, pytest.param(False, marks=ANOTHER_MACHINE)])
-def test_directory_has_no_head_once_servers_use_its_copy_at_the_same_address(run, tmp_path, is_visible):
-    copy = shutil.copytree(run, tmp_path / "copy")
-    current_path = run if is_visible else run.rename(tmp_path / "hidden")
-    serve_directory(copy)
-    current_path.rename(run)
-    assert read_head_round(run) == 5
-    for directory in run.glob("data/replica-*"):
-        truncate_history(directory, 2)
-    assert read_head_round(copy) == 5
-    with pytest.raises(UnavailableError, match="may have later rounds"):
-        read_head_round(run)
-    (copy / "data" / "run.id").write_text("second")
-    assert read_head_round(run) == 2
-
-
-def test_directory_has_no_head_after_its_copy_with_later_rounds_was_renamed(run, archive, tmp_path, monkeypatch):
-    copy = shutil.copytree(run, tmp_path / "copy")
-
-    def commit_round(*_, **__):
-        for directory in copy.glob("data/replica-*"):
-            shutil.copytree(archive, directory, dirs_exist_ok=True)
-
-    serve_directory(copy)
-    copy = copy.rename(tmp_path / "trial")
-    assert read_head_round(run) == 5
-    monkeypatch.setattr(host, "_supervise", commit_round)
-    serve_directory(copy)
-    assert read_head_round(copy.rename(tmp_path / "renamed")) == 6
-    with pytest.raises(UnavailableError, match="may have later rounds"):
-        read_head_round(run)
+    with (
+        pullpush.Client(run / "cluster.toml", timeout_seconds=0) as client,
+        pytest.raises(UnavailableError, match=r"another run\.id"),
+    ):
+        client.get_model(0)

@@ -17,6 +17,7 @@ from pullpush.cli.options import (
     Quorum,
     Resume,
     StepTimeoutSeconds,
+    create_path_option,
     print_result,
 )
 from pullpush.config import MAX_WORKER_COUNT, Config
@@ -38,7 +39,7 @@ def init(
     rule: Annotated[Rule | None, typer.Option(help="By default spectral.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
-    template: Annotated[Path | None, typer.Option(help="An earlier run's cluster file to take the rest from.")] = None,
+    template: Annotated[Path | None, create_path_option("An earlier run's cluster file to take the rest from.")] = None,
     resume: Resume = False,
     as_json: AsJson = False,
 ) -> None:

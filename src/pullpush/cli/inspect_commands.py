@@ -9,16 +9,21 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from pullpush.cli.options import AsJson, print_result
+from pullpush.cli.options import AsJson, create_path_option, print_result
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError
+from pullpush.paths import parse_path
 
 if TYPE_CHECKING:
     from pullpush.client import Client
     from pullpush.inspection.run_files import RunFiles
     from pullpush.protocol.records import Record
 
-RunPath = Annotated[Path, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory or an archive.")]
+RunPath = Annotated[
+    Path,
+    typer.Argument(metavar="RUN", parser=parse_path, help="A cluster file, a run's output directory or an archive."),
+]
+Output = Annotated[Path, create_path_option("The file to write.", "--output", "-o")]
 Overwrite = Annotated[bool, typer.Option("--overwrite", help="Replace the file, whatever it holds.")]
 _DEFAULT_RUN = Path(CLUSTER_FILE_NAME)
 
@@ -43,14 +48,14 @@ def log(
     from pullpush.inspection.summary import describe_record
 
     with _open_run(run) as (client, _):
-        for record in client.follow_commits(first) if follow else client.get_records(first):
+        for record in client.follow_commits(first) if follow else client.get_committed_records(first):
             print_result(as_json, describe_record(record), _format_record(record))
 
 
 def export(
     run: RunPath = _DEFAULT_RUN,
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("model.safetensors"),
-    round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the newest round.")] = None,
+    output: Output = Path("model.safetensors"),
+    round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the head.")] = None,
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
@@ -60,7 +65,13 @@ def export(
     _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
 
 
-def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
+def verify(
+    run: RunPath = _DEFAULT_RUN,
+    last_round: Annotated[
+        int | None, typer.Option(min=0, help="Where the rounds must end. An archive without an index gets one.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
     """Replay every round, and check the chain, the quorum, the stored files and the model hashes."""
     from rich.console import Console
     from rich.progress import track
@@ -69,7 +80,9 @@ def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
     with _open_run(run) as (client, _):
         total = client.get_manifest().settings.get("run.rounds", 0) + 1
         is_quiet = not console.is_terminal
-        *_, record = track(client.verify(), "Verifying", total, console=console, transient=True, disable=is_quiet)
+        *_, record = track(
+            client.verify(last_round), "Verifying", total, console=console, transient=True, disable=is_quiet
+        )
         source = client.find_external_source()
     fields = {"source": source} if source else {}
     location = "on the servers" if source == "servers" else f"in {source}"
@@ -79,7 +92,10 @@ def verify(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
 
 def archive(
     run: RunPath,
-    directory: Annotated[Path, typer.Argument(help="A new directory, or an earlier archive of this run to update.")],
+    directory: Annotated[
+        Path,
+        typer.Argument(metavar="DIRECTORY", parser=parse_path, help="A new directory, or an earlier archive."),
+    ],
     as_json: AsJson = False,
 ) -> None:
     """Copy every committed round to a directory that the other commands can read with no server up."""
@@ -120,7 +136,7 @@ def resume(
 
 def report(
     run: RunPath = _DEFAULT_RUN,
-    output: Annotated[Path, typer.Option("--output", "-o", help="The file to write.")] = Path("report.html"),
+    output: Output = Path("report.html"),
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:

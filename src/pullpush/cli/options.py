@@ -2,12 +2,18 @@
 
 import json
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
 
 from pullpush.config import CLUSTER_FILE_NAME
+from pullpush.paths import parse_path
+
+
+def create_path_option(help_text: str, *names: str) -> Any:
+    """Returns the annotation of an option whose value is a local path."""
+    return typer.Option(*names, metavar="PATH", parser=parse_path, help=help_text)
 
 
 def _find_cluster_file(path: Path) -> Path:
@@ -18,12 +24,17 @@ def _find_cluster_file(path: Path) -> Path:
 
 ClusterFilePath = Annotated[
     Path,
-    typer.Argument(metavar="CLUSTER_FILE", callback=_find_cluster_file, help="The cluster file, or its directory."),
+    typer.Argument(
+        metavar="CLUSTER_FILE",
+        parser=parse_path,
+        callback=_find_cluster_file,
+        help="The cluster file, or its directory.",
+    ),
 ]
 Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
 Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
-InitialModel = Annotated[Path | None, typer.Option(help="A safetensors file to start from.")]
+InitialModel = Annotated[Path | None, create_path_option("A safetensors file to start from.")]
 Resume = Annotated[
     bool, typer.Option("--resume", help="Go on with an existing run, whatever initial model the script now gives.")
 ]

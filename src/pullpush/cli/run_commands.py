@@ -17,6 +17,7 @@ from pullpush.cli.options import (
     Quorum,
     Resume,
     StepTimeoutSeconds,
+    create_path_option,
     print_result,
 )
 from pullpush.config import MAX_WORKER_COUNT
@@ -29,7 +30,7 @@ LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps
 RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
-OutputDirectory = Annotated[Path | None, typer.Option(help="By default a new or unfinished run in runs/.")]
+OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
 
 _DEMO_SITE_COUNT = 4
 

@@ -5,7 +5,6 @@ import operator
 import time
 from collections.abc import Iterator
 from os import PathLike
-from pathlib import Path
 from typing import TYPE_CHECKING, Self
 
 from pullpush.client.local_copy import (
@@ -20,14 +19,22 @@ from pullpush.client.reader import RunReader
 from pullpush.client.revocations import read_revoked_workers
 from pullpush.concurrency import RETRY_SECONDS
 from pullpush.config import CLUSTER_FILE_NAME, Config
-from pullpush.errors import ConfigError, RefusedError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailedError, UnavailableError
+from pullpush.paths import parse_path
 from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
-from pullpush.storage.archive import check_unindexed_archive, lock_archive, write_archive
+from pullpush.storage.archive import (
+    check_archive_end,
+    declare_archive_end,
+    is_replica_directory,
+    lock_archive,
+    write_archive,
+)
 from pullpush.storage.export import check_export_path, write_export
 from pullpush.storage.failure_file import read_failure_file, remove_failure_file
+from pullpush.storage.head import UnknownHeadError
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 from pullpush.storage.store import Store
 from pullpush.transport.credentials import record_revocations
@@ -41,13 +48,14 @@ _FAILURE_POLL_SECONDS = 2.0
 class Client:
     """A blocking reader of a live run (give its cluster file) or of an archive (give its directory).
 
-    A run on one host whose replicas are all stopped is read from their directories. A read that cannot be answered
-    correctly within `timeout_seconds` raises UnavailableError. A record that no parent chain connects with those
-    that this client has read before raises IntegrityError. Use a client from one thread at a time.
+    A run on one host whose replicas are all stopped is read from their directories, which state a head only if it
+    is final. A read that cannot be answered correctly within `timeout_seconds` raises UnavailableError. A record that
+    no parent chain connects with those that this client has read before raises IntegrityError. Use a client from one
+    thread at a time.
     """
 
     def __init__(self, path: str | PathLike[str] | Config, *, timeout_seconds: float = 30) -> None:
-        self._reader = RunReader(path if isinstance(path, Config) else Path(path), timeout_seconds)
+        self._reader = RunReader(path if isinstance(path, Config) else parse_path(path), timeout_seconds)
         self._models = ModelLoader(self._reader)
 
     def __enter__(self) -> Self:
@@ -73,6 +81,15 @@ class Client:
         """Returns the newest committed round. It is never older than one that any reader or worker has seen."""
         return self._reader.get_head()
 
+    def find_last_committed(self) -> tuple[Record, bool]:
+        """Returns the head, or the last round of a stopped run's directories, and whether that is known as the head."""
+        record, head_error = self._reader.find_last_committed()
+        return record, head_error is None
+
+    def get_committed_records(self, first: int = 0) -> list[Record]:
+        """Returns the records from `first` to `find_last_committed`, and logs a warning if there may be later ones."""
+        return self._reader.get_committed_records(first)
+
     def get_manifest(self) -> Manifest:
         """Returns what round 0 fixed: the tensors and the settings."""
         manifest = self.get_records(0, 0)[0].manifest
@@ -85,7 +102,7 @@ class Client:
 
     def get_model(self, round_number: int | None = None) -> dict[str, Array]:
         """Returns a round's tensors, checked against its model hash. The default is the head."""
-        self._models.load_round(round_number)
+        self._load_round(round_number)
         return {name: array.copy() for name, array in self._models.get_state().get_tensors().items()}
 
     def export(self, path: str | PathLike[str], round_number: int | None = None, *, overwrite: bool = False) -> Record:
@@ -93,12 +110,24 @@ class Client:
 
         Without `overwrite`, raises ConfigError if `path` holds anything but this run's export of this or a prior round.
         """
-        record = self._models.load_round(round_number)
-        if round_number is None and not self.config:
-            check_unindexed_archive(self._reader.stores[0], record)
+        path = parse_path(path)
+        record = self._load_round(round_number)
         if not overwrite:
-            check_export_path(Path(path), record.round, lambda number: self.get_records(number, number)[0])
-        write_export(Path(path), self._models.get_state(), record)
+            check_export_path(path, record.round, lambda number: self.get_records(number, number)[0])
+        write_export(path, self._models.get_state(), record)
+        return record
+
+    def _load_round(self, round_number: int | None) -> Record:
+        """The last round of a directory is a default only if it is final, or the directory is a complete archive."""
+        record = self._models.load_round(round_number)
+        if round_number is None and not self.config and not record.commit.is_final:
+            store = self._reader.stores[0]
+            check_archive_end(store, record)
+            if is_replica_directory(store):
+                raise UnknownHeadError(
+                    f"{store.directory} is one replica's directory, and its last round, {record.round}, is not final, "
+                    f"so the run may have later rounds; name a round, as with `export --round {record.round}`"
+                )
         return record
 
     def follow_commits(self, first: int = 0) -> Iterator[Record]:
@@ -111,7 +140,7 @@ class Client:
         checked_at = time.monotonic()
         while True:
             with contextlib.suppress(UnavailableError):
-                head = self._reader.run_coroutine(self._reader.read_head(first))
+                head, _ = self._reader.run_coroutine(self._reader.read_last_committed(first))
                 if first <= head.round:
                     records = self.get_records(first, min(head.round, first + RECORD_BATCH_SIZE))
                     first += len(records)
@@ -128,11 +157,12 @@ class Client:
                 checked_at = time.monotonic()
             time.sleep(RETRY_SECONDS)
 
-    def verify(self) -> Iterator[Record]:
+    def verify(self, last_round: int | None = None) -> Iterator[Record]:
         """Replays the whole run and yields each record once it is checked. Raises IntegrityError at the first defect.
 
         Checks the hash chain, the quorum, that the stored aggregates and snapshots reproduce every model hash, and
         that an archive was copied completely. If the given directory stores rounds, only its own files count.
+        `last_round` is where the rounds must end. An unfinished archive without an index needs it once, and gets one.
         """
         from pullpush.storage.verification import verify_rounds
 
@@ -143,22 +173,27 @@ class Client:
                 records = records[: find_last_majority_round(stores) + 1]
         slicing = self._models.get_state().slicing
         yield from verify_rounds(self._reader.run_read, slicing, records, stores, is_archive=not self.config)
+        if last_round is not None and last_round != records[-1].round:
+            raise (IntegrityError if last_round > records[-1].round else ConfigError)(
+                f"the rounds of {self._reader.path} end at round {records[-1].round}, expected {last_round}"
+            )
         if not self.config:
-            check_unindexed_archive(self._reader.stores[0], records[-1])
+            (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
 
     def archive(self, directory: str | PathLike[str]) -> Record:
         """Copies the run to `directory`, or extends and repairs an earlier copy there. Returns the last record."""
-        if Path(directory).resolve() in [store.directory.resolve() for store in self._reader.stores]:
+        directory = parse_path(directory)
+        if directory.resolve() in [store.directory.resolve() for store in self._reader.stores]:
             raise ConfigError(f"{directory} is where this run is read from; archive into another directory")
         records = self._reader.get_committed_records()
         if not self.config:
-            check_unindexed_archive(self._reader.stores[0], records[-1])
+            check_archive_end(self._reader.stores[0], records[-1])
         cluster_file = self.config.path if self.config else self._reader.path / CLUSTER_FILE_NAME
         slicing = self._models.get_state().slicing
-        store = Store(Path(directory), bypass_page_cache=True)
+        store = Store(directory, bypass_page_cache=True)
         with lock_archive(store.directory):
             # Another process may have copied later rounds meanwhile.
-            if self._reader.find_last_committed_round()[0] > records[-1].round:
+            if self._reader.find_last_committed()[0].round > records[-1].round:
                 records = self._reader.get_committed_records()
             write_archive(
                 store,
@@ -183,7 +218,7 @@ class Client:
 
     def get_timings(self) -> list[RoundTimings]:
         """Returns the timings of the rounds that have them, in order."""
-        self.get_head()
+        self.find_last_committed()
         return self._reader.get_timings()
 
     def get_status(self) -> RunStatus:
@@ -198,7 +233,7 @@ class Client:
         if not (config := self.config) or not read_failure_file(config):
             return None
         with contextlib.suppress(UnavailableError):  # A head after the failure removes the file.
-            self._reader.run_coroutine(self._reader.read_head(None))
+            self._reader.run_coroutine(self._reader.read_last_committed(None))
         return read_failure_file(config, are_servers_running=any(self.get_replica_statuses().values()))
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus | None]:

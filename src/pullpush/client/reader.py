@@ -14,10 +14,16 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.storage.archive import check_archive_index, check_descent_from_index
-from pullpush.storage.data_origin import has_foreign_data, is_data_copy, is_data_outdated, record_live_head
+from pullpush.storage.data_origin import has_foreign_data
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.failure_file import remove_outdated_failure_file
-from pullpush.storage.head import MinorityHeadError, read_live_head, read_newest_majority_record, read_stored_head
+from pullpush.storage.head import (
+    MinorityHeadError,
+    UnknownHeadError,
+    read_live_head,
+    read_newest_majority_record,
+    read_stored_head,
+)
 from pullpush.storage.record_chain import RecordChain
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.sources import NoIntactCopyError, Source
@@ -71,7 +77,7 @@ class RunReader:
 
     def get_head(self) -> Record:
         """Like `read_head`, but blocks and retries."""
-        return self.run_read(lambda _: self.read_head(None), refresh=False)
+        return self.run_read(lambda _: self.read_head(), refresh=False)
 
     def get_records(self, first: int, last: int | None) -> list[Record]:
         """Like `read_records`, but blocks and retries. A `last` of None is the head."""
@@ -131,7 +137,7 @@ class RunReader:
             time.sleep(RETRY_SECONDS)
             if refresh:
                 with contextlib.suppress(UnavailableError):
-                    self._thread.run(self.read_head(None))
+                    self._thread.run(self.read_last_committed(None))
 
     async def _detect_outage(self, deadline: float) -> NoReturn:
         """Raises UnavailableError once no replica answers after `deadline`. A long download is no failure."""
@@ -142,63 +148,65 @@ class RunReader:
                     f"no replica answers, and timeout_seconds = {self._timeout_seconds:g} has passed"
                 )
 
-    def find_last_committed_round(self) -> tuple[int, MinorityHeadError | None]:
-        """Returns the newest round that is certainly committed and, if it may not be the head, the reason."""
+    def find_last_committed(self) -> tuple[Record, UnknownHeadError | None]:
+        """Like `read_last_committed`, but blocks and retries."""
+        return self.run_read(lambda _: self.read_last_committed(None), refresh=False)
 
-        async def find_round(_: Source) -> tuple[int, MinorityHeadError | None]:
-            try:
-                return (await self.read_head(None)).round, None
-            except MinorityHeadError as error:
-                record, self._source = await asyncio.to_thread(read_newest_majority_record, self.stores)
-                return record.round, error
-
-        return self.run_read(find_round, refresh=False)
-
-    def get_committed_records(self) -> list[Record]:
-        """Returns the records up to `find_last_committed_round`, and logs it if there may be later ones."""
-        last_round, head_error = self.find_last_committed_round()
+    def get_committed_records(self, first: int = 0) -> list[Record]:
+        """Returns the records up to `find_last_committed`, and logs it if there may be later ones."""
+        record, head_error = self.find_last_committed()
         if head_error:
-            _logger.warning("Rounds after %d are left out: %s", last_round, head_error)
-        return self.run_read(lambda source: self.read_records(source, 0, last_round))
+            _logger.warning("Any rounds after %d are left out: %s", record.round, head_error)
+        return self.run_read(lambda source: self.read_records(source, max(first, 0), record.round))
 
-    async def read_head(self, awaited_round: int | None) -> Record:
-        """Returns the head and selects the source that has it. `awaited_round` is as in `read_live_head`."""
-        head = await read_live_head(self.replicas, awaited_round) if self.config else None
+    async def read_head(self) -> Record:
+        """Returns the head. Raises UnknownHeadError if only the directories of an unfinished run can be read."""
+        record, head_error = await self.read_last_committed(None)
+        if head_error:
+            raise head_error
+        return record
+
+    async def read_last_committed(self, awaited_round: int | None) -> tuple[Record, UnknownHeadError | None]:
+        """Returns the newest record that is certainly committed and, if it may not be the head, the reason.
+
+        Selects the source that has it. `awaited_round` is as in `read_live_head`.
+        """
+        record = await read_live_head(self.replicas, awaited_round) if self.config else None
         source: Source
-        if head:
+        head_error = None
+        if record:
             source = self.replicas
-            if not self._head or head.round >= self._head.round:
-                self.replicas.head = head
+            if not self._head or record.round >= self._head.round:
+                self.replicas.head = record
         else:
-            head, source = await asyncio.to_thread(self._read_local_head)
-        await self._chain.accept_head(source, head)
+            record, source, head_error = await asyncio.to_thread(self._read_directories)
+        await self._chain.accept_head(source, record)
         if config := self.config:
-            remove_outdated_failure_file(config.path.parent, head.round)
-            if source is self.replicas:
-                record_live_head(config, self.stores, head.round)
-        self._head = head
+            remove_outdated_failure_file(config.path.parent, record.round)
+        self._head = record
         self._source = source
-        return head
+        return record, head_error
 
-    def _read_local_head(self) -> tuple[Record, DirectorySource]:
-        """Returns the head of the archive, or of the directories if no other directory can have a later one."""
+    def _read_directories(self) -> tuple[Record, DirectorySource, UnknownHeadError | None]:
+        """A run's directories cannot show that it has not gone on elsewhere, unless they hold its final round."""
         if not (config := self.config):
             check_archive_index(self.stores[0])
-            return read_stored_head(self.stores, is_archive=True)
+            return *read_stored_head(self.stores, is_archive=True), None
         directory = config.resolve_path(config.run.data_directory)
         if self.stores and has_foreign_data(config):
-            # Beside a copy, this run's servers may still start. They refuse a directory that is their own.
-            raise (UnavailableError if is_data_copy(config) else ConfigError)(
+            raise UnavailableError(
                 f"no replica answers, and {directory} holds a run with another run.id; give each run its own "
                 "run.data_directory"
             )
-        head, source = read_stored_head(self.stores, is_archive=False)
-        if not head.commit.is_final and (is_data_copy(config) or is_data_outdated(config, head)):
-            raise MinorityHeadError(
-                f"no replica answers, and {directory} is a copy of the servers' data that ends at round {head.round}, "
-                "so the run may have later rounds; start the servers, or name a round"
-            )
-        return head, source
+        try:
+            record, source = read_stored_head(self.stores, is_archive=False)
+        except MinorityHeadError as error:
+            return *read_newest_majority_record(self.stores), error
+        problem = (
+            f"no replica answers, and {directory} ends at round {record.round}, which is not final, so the run may "
+            f"have later rounds elsewhere; start the servers, or name a round, as with `export --round {record.round}`"
+        )
+        return record, source, None if record.commit.is_final else UnknownHeadError(problem)
 
     def resolve_round(self, round_number: int | None) -> int:
         """Returns `round_number`, or the head's for None. Raises ConfigError if it is not committed."""
@@ -207,7 +215,8 @@ class RunReader:
         if self._head and round_number <= self._head.round:
             last_round = self._head.round
         elif self.config:
-            last_round, head_error = self.find_last_committed_round()
+            record, head_error = self.find_last_committed()
+            last_round = record.round
             if head_error and round_number > last_round:
                 raise head_error
         else:  # The intact rounds of a damaged or incomplete archive stay readable by number.

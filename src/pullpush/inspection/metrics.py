@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -61,6 +62,8 @@ class RunCollector(Collector):
 
     def _read_metrics(self) -> None:
         overview, recent = read_overview(self._client, self._files)
+        if overview.may_have_later_rounds:
+            overview, recent = replace(overview, round=None, committed_at=None, accuracy=None), None
         families = list(_describe_overview(overview))
         if recent:
             families.append(_describe_left_out_workers(overview))

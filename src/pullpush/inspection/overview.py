@@ -39,6 +39,8 @@ class Overview(Struct, kw_only=True):
     """The leader's state; without one `finished`, `failed`, `archived`, `no-leader` or `paused` (full disks)."""
     reason: str
     round: int | None = None
+    may_have_later_rounds: bool = False
+    """Whether `round` is only the last one in this machine's directories, since no replica answers."""
     planned_rounds: int | None = None
     """`run.rounds`, less the rounds skipped so far for `finish_by`."""
     model_hash: str | None = None
@@ -71,7 +73,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         if not view.replica_sets.has_majority(holders) and (holders or not config.is_single_host):
             return overview, None
     with contextlib.suppress(UnavailableError):
-        head = client.get_head()
+        head, is_head = client.find_last_committed()
         if config and not overview.leader and overview.state == "failed" and not read_failure_file(config):
             overview.state, overview.reason = (
                 "no-leader",
@@ -80,6 +82,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         if head.round >= (overview.round or 0):
             overview.round = head.round
             overview.model_hash = head.commit.model_hash
+            overview.may_have_later_rounds = not is_head
         overview.committed_at = head.committed_at
         if head.commit.is_final:
             overview.state = "finished"

@@ -20,6 +20,8 @@ def format_overview(overview: Overview) -> str:
             text += f" of {overview.planned_rounds}"
             if skipped_count:
                 text += f"; {skipped_count} skipped for finish_by"
+        if overview.may_have_later_rounds:
+            text += " on this machine's disk; no replica answers, so the run may have later rounds"
         rows += [("Round", text), ("Model hash", str(overview.model_hash))]
     if overview.accuracy is not None:
         rows.append(("Accuracy", f"{overview.accuracy:.2%}"))

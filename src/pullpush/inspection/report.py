@@ -22,15 +22,15 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
     """
     if not overwrite and path.exists() and not _is_replaceable(path, client.get_manifest().run_id):
         raise ConfigError(f"{path} exists and is not a report of this run, so it is not replaced; move it")
-    statistics = RunStatistics.read_all_rounds(
-        client, client.config.worker_sites if client.config else files.load_worker_sites()
-    )
-    write_durably(path, [render_report(statistics, files).encode()])
+    sites = client.config.worker_sites if client.config else files.load_worker_sites()
+    _, is_head = client.find_last_committed()
+    statistics = RunStatistics.select_rounds(client.get_committed_records(), client.get_timings(), sites)
+    write_durably(path, [render_report(statistics, files, is_head=is_head).encode()])
     return summarize_statistics(statistics)
 
 
-def render_report(statistics: RunStatistics, files: RunFiles) -> str:
-    """Returns the page."""
+def render_report(statistics: RunStatistics, files: RunFiles, *, is_head: bool = True) -> str:
+    """Returns the page. Without `is_head`, it says that the run may have rounds after those of `statistics`."""
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
@@ -38,6 +38,7 @@ def render_report(statistics: RunStatistics, files: RunFiles) -> str:
     evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in statistics.records})
     return environment.get_template("report.html.jinja").render(
         statistics=statistics,
+        is_head=is_head,
         manifest=statistics.records[0].manifest,
         summary=summarize_statistics(statistics),
         last_commit_time=datetime.fromtimestamp(statistics.records[-1].committed_at, UTC),

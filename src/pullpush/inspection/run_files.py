@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError
+from pullpush.paths import parse_path
 from pullpush.storage.archive import EVALUATIONS_FILE_NAME
 from pullpush.storage.store import Store
 
@@ -36,7 +37,7 @@ class RunFiles:
     @classmethod
     def locate(cls, path: str | PathLike[str]) -> "RunFiles":
         """Raises ConfigError if `path` is a directory without a run."""
-        path = Path(path)
+        path = parse_path(path)
         if not path.is_dir():
             return cls(path, path)
         cluster_file = path / CLUSTER_FILE_NAME

@@ -39,7 +39,6 @@ INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
 CLUSTER_FILE_VERSION_NAME = "cluster-file-version-{}.toml"
 """By revision, in the operator's credentials and in an archive. These copies show which host had each worker index."""
-_MAX_TIMINGS_LAG_ROUNDS = 2  # A round's timings are stored once the workers have verified its commit.
 _REMEDY = "repeat `pullpush archive` to complete it"
 
 _logger = logging.getLogger(__name__)
@@ -110,16 +109,14 @@ def write_archive(
     store.create()
     with contextlib.suppress(IntegrityError):
         revoked = {*revoked, *read_archived_revocations(store)}
-    head = records[-1].commit
-    index = ArchiveIndex(round=head.round, model_hash=head.model_hash, revoked=tuple(sorted(revoked)))
-    write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
+    _write_index(store, records[-1], revoked)
     last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, records[0])
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
     _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
     _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
-    store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number <= index.round])
+    store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number < len(records)])
     if not last_valid_config and has_modified_cluster_file(cluster_file):  # The copy must show that too.
         timings_status = cluster_file.with_name(TIMINGS_FILE_NAME).stat()
         os.utime(store.directory / TIMINGS_FILE_NAME, ns=(timings_status.st_atime_ns, timings_status.st_mtime_ns))
@@ -167,42 +164,38 @@ def check_descent_from_index(store: Store, round_number: int) -> None:
             ) from None
 
 
-def check_unindexed_archive(store: Store, head: Record) -> None:
-    """Raises IntegrityError if an archive without an index, as release 0.1.0 wrote them, looks incomplete.
+def is_replica_directory(store: Store) -> bool:
+    """Returns whether `store` has a rule's state, which only a replica writes."""
+    return any(store.rounds_directory.glob("*.filter"))
 
-    Only its final round proves it complete, so any other that passes is logged.
+
+def check_archive_end(store: Store, last_record: Record) -> None:
+    """Raises IntegrityError if an archive has neither its final round nor an index, as release 0.1.0 wrote them.
+
+    Such an archive has the same files as a longer one whose copy was interrupted.
     """
-    is_replica_directory = any(store.rounds_directory.glob("*.filter"))
-    if head.commit.is_final or _read_index(store) or is_replica_directory:
-        return
-    if evidence := _find_interruption(store, head.round):
-        index = msgspec.json.encode(ArchiveIndex(round=head.round, model_hash=head.commit.model_hash)).decode()
+    if _lacks_end(store, last_record):
         raise IntegrityError(
-            f"the archive {store.directory} is incomplete: its last round, {head.round}, is not final, and {evidence}; "
-            f"{_REMEDY}, or, if it is meant to end there, write {index} to its {INDEX_FILE_NAME}"
+            f"the archive {store.directory} may be incomplete: its last round, {last_record.round}, is not final, and "
+            f"it has no {INDEX_FILE_NAME}; {_REMEDY}, or, if you know its intended last round N, run "
+            "`pullpush verify --last-round N`"
         )
-    _logger.warning(
-        "%s has no %s, so it is unknown whether rounds after %d were copied to it and are missing",
-        store.directory,
-        INDEX_FILE_NAME,
-        head.round,
-    )
 
 
-def _find_interruption(store: Store, last_round: int) -> str | None:
-    """Returns the evidence that rounds are missing. The writer appended the timings after it had copied every round."""
-    if any(store.rounds_directory.glob(store.get_path(last_round + 1, "*").name)):
-        return f"it has a file of round {last_round + 1}"
-    if not (timings := store.read_timings()):
-        return "it has no timings"
-    timed_round = max(entry.round for entry in timings)
-    # A live run's timings can pass its copied rounds, but only a truncated copy changes `rounds/` after them.
-    is_truncated = timed_round > last_round and (
-        (store.directory / TIMINGS_FILE_NAME).stat().st_mtime_ns <= store.rounds_directory.stat().st_mtime_ns
-    )
-    if is_truncated or timed_round < last_round - _MAX_TIMINGS_LAG_ROUNDS:
-        return f"its timings end at round {timed_round}"
-    return None
+def declare_archive_end(store: Store, last_record: Record) -> None:
+    """Writes the index if `check_archive_end` needs one. Call it once every round is verified."""
+    if _lacks_end(store, last_record):
+        _write_index(store, last_record, last_record.revoked)
+
+
+def _lacks_end(store: Store, last_record: Record) -> bool:
+    return not (last_record.commit.is_final or _read_index(store) or is_replica_directory(store))
+
+
+def _write_index(store: Store, last_record: Record, revoked: Collection[int]) -> None:
+    commit = last_record.commit
+    index = ArchiveIndex(round=commit.round, model_hash=commit.model_hash, revoked=tuple(sorted(revoked)))
+    write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
 
 
 def read_archived_revocations(store: Store) -> tuple[int, ...]:

@@ -14,7 +14,11 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.store import Store
 
 
-class MinorityHeadError(UnavailableError):
+class UnknownHeadError(UnavailableError):
+    """No replica answers, and the run may have committed rounds that this machine's directories lack."""
+
+
+class MinorityHeadError(UnknownHeadError):
     """The newest stored round is on a minority: either it never committed, or the other disks were rolled back."""
 
 
@@ -51,7 +55,7 @@ async def read_live_head(replicas: ReplicaSource, awaited_round: int | None) -> 
 
 
 def read_stored_head(stores: Sequence[Store], *, is_archive: bool) -> tuple[Record, DirectorySource]:
-    """Returns the head of stopped replicas or of an archive, and a source that prefers the directories holding it."""
+    """Returns the last record of stopped replicas or of an archive, and a source that prefers its holders."""
     if (last_round := max((store.find_last_round() for store in stores), default=-1)) < 0:
         raise UnavailableError("no replica answers, and no round is stored on this machine")
     return _read_majority_record(stores, last_round, is_archive=is_archive)

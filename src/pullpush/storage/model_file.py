@@ -14,6 +14,7 @@ import safetensors.numpy
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
+from pullpush.paths import parse_path
 from pullpush.protocol.layout import DTYPES, Array, Layout, TensorSpec, describe_arrays
 
 _SPECS_KEY = "pullpush.tensors"
@@ -38,6 +39,7 @@ def save_model(
     metadata: Mapping[str, str] | None = None,
 ) -> None:
     """Writes a model atomically. Without `specs`, floating-point arrays are parameters and the others buffers."""
+    path = parse_path(path)
     layout = Layout(specs or describe_arrays(tensors))
     all_metadata = {"format": "pt", _SPECS_KEY: msgspec.json.encode(layout.specs).decode(), **(metadata or {})}
     arrays = {name: np.asarray(array, order="C") for name, array in tensors.items()}
@@ -45,7 +47,7 @@ def save_model(
     # The library writes metadata in a random order, and one model must always give the same bytes.
     text = msgspec.json.encode(header, order="sorted")
     text += b" " * (-len(text) % 8)
-    write_durably(Path(path), [len(text).to_bytes(8, "little"), text, data])
+    write_durably(path, [len(text).to_bytes(8, "little"), text, data])
 
 
 def load_model(path: str | PathLike[str]) -> tuple[dict[str, Array], tuple[TensorSpec, ...] | None]:

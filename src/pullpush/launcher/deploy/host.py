@@ -34,7 +34,7 @@ from pullpush.launcher.topology import (
 )
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
-from pullpush.storage.data_origin import OutdatedDirectoryMarker, check_run_id, record_origin
+from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
@@ -85,12 +85,7 @@ def run_servers(config: Config, host: str | None) -> None:
             if server.role == "replica":
                 _check_head_marker(config, server.name)
         _claim_data_directory(config)
-        record_origin(config, host)
-        marker = OutdatedDirectoryMarker(config, host)
-        try:
-            _supervise(processes, are_servers=True, on_poll=marker.mark_directories)
-        finally:
-            marker.mark_directories()
+        _supervise(processes, are_servers=True)
 
 
 def run_workers(

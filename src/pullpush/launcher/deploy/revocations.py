@@ -42,7 +42,7 @@ def find_revoked_workers(config: Config) -> set[int]:
         raise ConfigError(f"{config.path}: this run's revoked workers cannot be read, since {refusal}; {_REMEDY}")
     with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
         revoked.update(client.get_revoked_workers())
-        revoked.update(client.get_head().revoked)
+        revoked.update(client.find_last_committed()[0].revoked)
         is_known = True
         revoked.update(client.get_status().revoked)
     if not is_known:
@@ -67,7 +67,7 @@ def find_run_worker_count(config: Config) -> int:
     with contextlib.suppress(FileNotFoundError, ValueError):
         return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).workers
     with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
-        if membership := client.get_head().membership:
+        if membership := client.find_last_committed()[0].membership:
             return membership.worker_count
     return 0
 

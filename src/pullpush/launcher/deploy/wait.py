@@ -30,11 +30,11 @@ def _follow_run(config: Config, client: Client) -> None:
     with RunMonitor(config) as monitor:
         while not monitor.head and not monitor.is_overdue:
             monitor.poll()
-        records = client.get_records()
+        records = client.get_committed_records()
         check_initial_model(config, records[0])
         check_output_files(config.path.parent, records)  # Now, so that a conflict is not reported hours later.
         while not monitor.is_final and not monitor.is_overdue:
             monitor.poll()
         if not monitor.is_final and (launch_record := LaunchRecord.load(config.path.parent)):
-            launch_record.check_failure(client.get_head())
+            launch_record.check_failure(client.find_last_committed()[0])
         monitor.check_failure(client)

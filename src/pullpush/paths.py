@@ -1,0 +1,30 @@
+"""Converts what a user gives as a path. A URL is never one: see journal/urls.md."""
+
+import os
+import re
+from os import PathLike
+from pathlib import Path
+
+from pullpush.errors import ConfigError
+
+# `Path` turns `s3://bucket` into `s3:/bucket`, so one slash counts. fsspec chains protocols with `::`.
+_URL_PATTERN = re.compile(r"\s*(\w+::)*[a-z][a-z0-9+._-]*:/|.*://", re.IGNORECASE | re.DOTALL)
+
+
+def find_url_problem(text: str) -> str | None:
+    """Returns why `text` cannot be a path, if it is a URL. The result omits the URL, which may hold a password."""
+    if not _URL_PATTERN.match(text):
+        return None
+    scheme = text.partition(":/")[0].strip()
+    return (
+        f"{scheme}://... is a URL, and only local paths are supported; use a local path and copy the files with "
+        f"another tool, or write ./{scheme}:/... for a local directory of that name"
+    )
+
+
+def parse_path(path: str | PathLike[str]) -> Path:
+    """Returns `path` as a Path that this function also accepts. Raises ConfigError if it is a URL."""
+    if problem := find_url_problem(os.fspath(path)):
+        raise ConfigError(problem)
+    local_path = Path(path)
+    return local_path.absolute() if _URL_PATTERN.match(str(local_path)) else local_path  # `Path` drops a leading `./`.
