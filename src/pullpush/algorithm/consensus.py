@@ -16,7 +16,7 @@ from pullpush.algorithm.settings import ResolvedSettings
 
 # The drift correction divides by one round's learning rate and is multiplied by a later round's, so it amplifies any
 # part of the aggregate that is not proportional to the rate. Two limits bound that: see journal/low-rate-rounds.md.
-_MAX_RESIDUAL_GROWTH = 2
+MAX_RESIDUAL_GROWTH = 2
 """The factor by which a falling learning rate may enlarge the quantization residual, relative to the update."""
 MIN_RATE_FRACTION = 0.1
 """The smallest divisor of the drift correction, as a fraction of the recent peak rate."""
@@ -120,7 +120,7 @@ class ConsensusState:
         self._block_gains[:] = 0
         np.divide(self._settings.drift_gain * self.gain_factor, divisors, out=self._block_gains, where=rates > 1e-20)
 
-        limits = _MAX_RESIDUAL_GROWTH * rates
+        limits = MAX_RESIDUAL_GROWTH * rates
         self._residual_factors[:] = 1
         np.divide(limits, self._previous_rates, out=self._residual_factors, where=self._previous_rates > limits)
         self._previous_rates = rates
@@ -146,6 +146,10 @@ class ConsensusState:
         self._squared_deviation = (self._squared_deviation or 0.0) + squared_deviation
         self._squared_difference += squared_difference
         self._squared_aggregate += squared_aggregate
+
+    def compute_implied_correction(self) -> Floats:
+        """Call after `absorb_aggregate`. Returns the correction as if this round had used its rounded upload."""
+        return self.correction + np.repeat(self._block_gains, BLOCK_SIZE) * self._residual
 
     def has_diverged(self, spread: float) -> bool:
         """Call after `absorb_aggregate`. Returns whether the update was far larger than the other workers'."""
