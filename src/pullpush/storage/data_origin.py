@@ -8,6 +8,7 @@ import msgspec
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import read_checked
+from pullpush.storage.host_state import list_host_state_directories, select_host_state_directory
 
 RUN_ID_FILE_NAME = "run.id"
 LAUNCH_FILE_NAME = "launch.json"
@@ -16,13 +17,19 @@ LAUNCH_FILE_NAME = "launch.json"
 
 def get_head_marker_path(config: Config, name: str) -> Path:
     """Returns the file, outside the data directory, in which replica `name` keeps the position of its head."""
-    return config.resolve_path(f"{name}.head")
+    return select_host_state_directory(config) / f"{name}.head"
 
 
 def read_marked_position(config: Config, name: str) -> tuple[int, int] | None:
     """Returns the position in a replica's head marker, or None if that is missing, damaged or another run's."""
+    # The bundle may have become read-only, or writable, since the marker was written.
+    paths = (directory / get_head_marker_path(config, name).name for directory in list_host_state_directories(config))
+    return max(filter(None, (_read_head_marker(config, path) for path in paths)), default=None)
+
+
+def _read_head_marker(config: Config, path: Path) -> tuple[int, int] | None:
     with contextlib.suppress(OSError, IntegrityError):
-        content = read_checked(get_head_marker_path(config, name)).data
+        content = read_checked(path).data
         run_id, position = msgspec.json.decode(content, type=tuple[bytes, tuple[int, int] | None])
         is_own = run_id == (config.credentials_directory / RUN_ID_FILE_NAME).read_bytes()
         return position if is_own else None

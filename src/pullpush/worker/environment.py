@@ -8,6 +8,7 @@ from pathlib import Path
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
+from pullpush.storage.host_state import select_host_state_directory
 
 CLUSTER_FILE_VARIABLE = "PULLPUSH_CLUSTER_FILE"
 WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"
@@ -40,4 +41,4 @@ def select_worker_state_directory(config: Config) -> Path:
     directory = config.resolve_path(config.run.data_directory)
     with contextlib.suppress(OSError):
         create_directory(directory)
-    return directory if os.access(directory, os.W_OK) else config.resolve_path(FALLBACK_DIRECTORY_NAME)
+    return directory if os.access(directory, os.W_OK) else select_host_state_directory(config) / FALLBACK_DIRECTORY_NAME

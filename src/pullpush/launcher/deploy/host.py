@@ -35,6 +35,7 @@ from pullpush.launcher.topology import (
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.storage.data_origin import check_run_id
+from pullpush.storage.host_state import list_host_state_directories
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory
@@ -126,14 +127,10 @@ def stop_host(config: Config, host: str | None) -> list[str]:
         if not hosts:
             raise
     locks = [(reference.command_name, reference.path) for reference in references if reference.host in hosts]
-    for name, directory in (
-        ("workers", FALLBACK_DIRECTORY_NAME),
-        ("workers", config.run.data_directory),
-        ("server", config.run.data_directory),
-    ):
-        locks += [
-            (name, _get_lock_path(config.resolve_path(directory).resolve(), selected, name)) for selected in hosts
-        ]
+    data_directory = config.resolve_path(config.run.data_directory)
+    directories = [("workers", parent / FALLBACK_DIRECTORY_NAME) for parent in list_host_state_directories(config)]
+    for name, directory in (*directories, ("workers", data_directory), ("server", data_directory)):
+        locks += [(name, _get_lock_path(directory.resolve(), selected, name)) for selected in hosts]
     # Workers stop first. Each lock is tried once, since a service manager may start its command again.
     locks = sorted(set(locks), reverse=True)
     return [name for name, path in locks if os.path.exists(path) and stop_lock_holder(path)]

@@ -50,7 +50,7 @@ def list_lock_references(config: Config) -> list[LockReference]:
             content = path.read_bytes()
             lock_path = Path(os.fsdecode(content.partition(b"\0")[0]))
             # Another run's lock is not read, since its file system may be unresponsive.
-            is_own = content.split(b"\0")[1:2] == [os.fsencode(config.path.resolve())]
+            is_own = content.split(b"\0")[1:2] == [os.fsencode(_resolve_cluster_file(config))]
             if is_own and content == _encode_reference(config, lock_path):
                 command_name, _, host = lock_path.stem.partition("-")
                 references.append(LockReference(host, command_name, lock_path))
@@ -75,6 +75,11 @@ def _list_memory_files(config: Config) -> list[Path]:
     return paths
 
 
+def _resolve_cluster_file(config: Config) -> Path:
+    """The file may be a symbolic link whose target changes with each update, as in a Kubernetes Secret."""
+    return config.path.parent.resolve() / config.path.name
+
+
 def _encode_reference(config: Config, lock_path: Path) -> bytes:
-    names = map(os.fsencode, (str(lock_path), str(config.path.resolve()), socket.gethostname()))
+    names = map(os.fsencode, (str(lock_path), str(_resolve_cluster_file(config)), socket.gethostname()))
     return b"\0".join([*names, lock_path.read_bytes()])

@@ -5,14 +5,14 @@ import contextlib
 import msgspec
 
 from pullpush.config import Config
-from pullpush.files import write_checked
+from pullpush.files import create_directory, write_checked
 from pullpush.protocol.records import Record
 from pullpush.storage.data_origin import RUN_ID_FILE_NAME, get_head_marker_path, read_marked_position
 from pullpush.storage.store import Store
 
 
 class HeadMarker:
-    """A file beside the cluster file. It needs the run id of a bundle, and a missing or damaged file says nothing."""
+    """A file in the host's state directory. It needs a bundle's run id, and a missing or damaged file says nothing."""
 
     def __init__(self, config: Config, name: str) -> None:
         self._path = get_head_marker_path(config, name)
@@ -44,8 +44,10 @@ class HeadMarker:
                     error.errno,
                     f"{self._rounds_directory} is missing, and {self._path}, which tells a new disk from an unmounted "
                     f"one, cannot be written ({error.strerror}); mount the disk if it has rounds, or else create "
-                    f"{self._rounds_directory} or make {self._path.parent} writable",
+                    f"{self._rounds_directory}, make {self._path.parent} writable or, for a read-only bundle, set "
+                    "XDG_STATE_HOME to a writable directory",
                 ) from None
 
     def _write_position(self) -> None:
+        create_directory(self._path.parent)
         write_checked(self._path, [msgspec.json.encode((self._run_id, self.position))])
