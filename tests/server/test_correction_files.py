@@ -21,7 +21,7 @@ TENSORS = {"weight": np.zeros(512, np.float32)}
 VALUE_COUNT = (SEGMENT_BLOCKS + 1) * BLOCK_SIZE
 
 
-def train_rounds(cluster, round_count):
+def train_rounds(cluster, round_count, before_close=lambda: None, after_round=lambda worker: None):
     """Starts two workers with opposite gradients and a common one. Returns their final corrections."""
 
     def train_worker(worker):
@@ -29,12 +29,14 @@ def train_rounds(cluster, round_count):
             worker.begin_round()
             worker.parameters += (3, -1)[worker.index] + worker.correction
             assert worker.finish_round(10, 1.0).is_included
+            after_round(worker)
         worker.begin_round()
+        before_close()
         return worker.correction.copy()
 
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as executor:
-        workers = [stack.enter_context(ArrayWorker(TENSORS, cluster.config.path, index=index)) for index in range(2)]
-        return list(executor.map(train_worker, workers))
+        workers = executor.map(lambda index: ArrayWorker(TENSORS, cluster.config.path, index=index), range(2))
+        return list(executor.map(train_worker, list(map(stack.enter_context, workers))))
 
 
 def test_restart_before_the_last_round_does_not_change_the_corrections(tmp_path):

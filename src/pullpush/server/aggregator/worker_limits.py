@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from pullpush.protocol.correction_copy import COPY_INTERVAL, get_copy_size
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.budget import BASE_LIMITS, REQUEST_OVERHEAD_BYTES, Limit, Resource
 
@@ -19,6 +20,7 @@ def compute_aggregator_limits(slicing: Slicing, upload_bits: int) -> Mapping[Res
     )
     aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
     snapshot_size = slicing.get_snapshot_size()
+    copy_size = get_copy_size(slicing.layout.value_count)
 
     def extend_limit(resource: Resource, per_join: float, per_round: float) -> Limit:
         base = BASE_LIMITS[resource]
@@ -33,8 +35,12 @@ def compute_aggregator_limits(slicing: Slicing, upload_bits: int) -> Mapping[Res
         **BASE_LIMITS,
         "requests": extend_limit("requests", (interval + 2) * slice_count, (3 + 1 / interval) * slice_count),
         "failed requests": extend_limit("failed requests", 2 * slice_count, 2 * slice_count),
-        "received bytes": extend_limit("received bytes", 4 * upload_size, 2 * upload_size),
+        "received bytes": extend_limit(
+            "received bytes", 4 * upload_size + copy_size, 2 * (upload_size + copy_size / COPY_INTERVAL)
+        ),
         "sent bytes": extend_limit(
-            "sent bytes", snapshot_size + interval * aggregate_size, 2 * (aggregate_size + snapshot_size / interval)
+            "sent bytes",
+            snapshot_size + interval * aggregate_size + copy_size,
+            2 * (aggregate_size + snapshot_size / interval),
         ),
     }

@@ -1,0 +1,75 @@
+"""Finds the workers whose label indices mean other classes than the others'. See journal/class-lists.md."""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterator
+
+from pullpush.protocol.class_list import ClassList
+
+_Claim = tuple[int | str | None, tuple[Hashable, ...]]
+"""A label index with its names, a name with its label indices, or None with the digest of a whole list."""
+
+
+def _list_claims(classes: ClassList) -> Iterator[_Claim]:
+    """Yields the label indices in ascending order first, so that a conflict names the first difference."""
+    meanings = defaultdict[int | str, list[Hashable]](list)
+    for label, name in classes.entries:
+        meanings[label].append(name)
+    for label, name in classes.entries:
+        meanings[name].append(label)
+    yield from ((key, tuple(values)) for key, values in meanings.items())
+    yield None, (classes.digest,)
+
+
+def _describe_conflict(classes: ClassList, claim: _Claim, rival: tuple[Hashable, ...], opponent_count: int) -> str:
+    key, values = claim
+    if key is None:
+        return f"its {classes.count} classes are not exactly those of {opponent_count} other workers"
+    own, other = (", ".join(map(ascii, meaning[:4])) for meaning in (values, rival))
+    subject = f"label index {key} is the class" if isinstance(key, int) else f"the class {key!a} has the label index"
+    return f"{subject} {own}, but {opponent_count} other workers disagree, most often with {other}"
+
+
+class ClassVotes:
+    """The class lists of the connected workers. A shard may lack classes if the others keep their indices."""
+
+    def __init__(self) -> None:
+        self._lists: dict[int, ClassList] = {}
+        self._counts = defaultdict[int | str | None, Counter[tuple[Hashable, ...]]](Counter)
+        self._unjudged: set[int] = set()
+
+    def add_list(self, worker: int, classes: ClassList) -> None:
+        """Replaces the worker's vote."""
+        self.remove_list(worker)
+        self._lists[worker] = classes
+        self._unjudged.add(worker)
+        for key, values in _list_claims(classes):
+            self._counts[key][values] += 1
+
+    def remove_list(self, worker: int) -> None:
+        """Forgets the worker's vote, if it has one."""
+        self._unjudged.discard(worker)
+        if classes := self._lists.pop(worker, None):
+            for key, values in _list_claims(classes):
+                self._counts[key][values] -= 1
+                if not self._counts[key][values]:
+                    del self._counts[key][values]
+                if not self._counts[key]:
+                    del self._counts[key]
+
+    def judge_new_list(self, worker: int, byzantine_count: int) -> str | None:
+        """Returns the first claim that more than f workers, and at least half of its voters, contradict.
+
+        Call it after a commit, when a quorum has voted. It judges each list once. An incomplete list must be equal to
+        the others, since its differences may be in the entries that it leaves out.
+        """
+        if worker not in self._unjudged:
+            return None
+        self._unjudged.remove(worker)
+        classes = self._lists[worker]
+        for key, values in _list_claims(classes):
+            counts = self._counts[key]
+            opponent_count = counts.total() - counts[values]
+            if opponent_count >= max(byzantine_count + 1, counts[values]) and not (key is None and classes.is_complete):
+                rival = next(other for other, _ in counts.most_common(2) if other != values)
+                return _describe_conflict(classes, (key, values), rival, opponent_count)
+        return None

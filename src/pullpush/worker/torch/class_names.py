@@ -1,0 +1,49 @@
+"""Reads the label index of each class name from a loader's dataset."""
+
+import operator
+from collections.abc import Iterable, Iterator, Mapping
+
+from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, Subset
+
+from pullpush.errors import ConfigError
+
+
+def _list_datasets(source: object) -> Iterator[object]:
+    if hasattr(source, "class_to_idx") or hasattr(source, "classes"):
+        yield source
+    elif isinstance(source, DataLoader | Subset):
+        yield from _list_datasets(source.dataset)
+    elif isinstance(source, ConcatDataset | ChainDataset):
+        for dataset in source.datasets:
+            yield from _list_datasets(dataset)
+
+
+def _read_labels(dataset: object) -> Iterator[tuple[int, str]]:
+    class_to_idx = getattr(dataset, "class_to_idx", None)
+    classes = getattr(dataset, "classes", None)
+    if isinstance(class_to_idx, Mapping):
+        yield from ((operator.index(label), str(name)) for name, label in class_to_idx.items())
+    elif isinstance(classes, Mapping):
+        return  # Its keys may be names or indices.
+    elif isinstance(classes, Iterable):  # Some datasets keep the number of classes there.
+        yield from enumerate(map(str, classes))
+
+
+def find_class_labels(loader: object) -> list[tuple[int, str]]:
+    """Returns the entries of each dataset's `class_to_idx`, or else `classes`.
+
+    Raises ConfigError if two parts of a concatenated dataset give one label index to different classes.
+    """
+    names_by_label: dict[int, set[str]] = {}
+    for dataset in _list_datasets(loader):
+        part: dict[int, set[str]] = {}
+        for label, name in _read_labels(dataset):
+            part.setdefault(label, set()).add(name)
+        for label, names in sorted(part.items()):
+            if names_by_label.setdefault(label, names) != names:
+                raise ConfigError(
+                    f"label index {label} is the class {min(names_by_label[label])!a} in one part of the dataset and "
+                    f"{min(names)!a} in another; give all parts the same `class_to_idx`, or, if the script maps the "
+                    "labels itself, pass the resulting classes as `Worker(..., class_names=...)`"
+                )
+    return [(label, name) for label, names in names_by_label.items() for name in names]
