@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
+from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
@@ -62,6 +63,10 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """Whether the receiving worker's `schedule_digest` was outvoted in round `head.round`."""
     site: str | None = None
     """The receiving worker's site in the open round's membership, which overrides that of its cluster file."""
+    resumption: Resumption | None = None
+    """The decision of `generation`, unless that is 0."""
+    class_conflict: str | None = None
+    """How the receiving worker's class list contradicts the others'. It is sent once."""
 
 
 class JoinReply(Struct, frozen=True):
@@ -121,13 +126,15 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
 class WorkerReport(Struct, frozen=True):
     """Worker to leader, for timings and divergence. It is not verified, so it never affects a model."""
 
-    kind: Literal["verified", "diverged", "unreachable"]
+    kind: Literal["verified", "diverged", "unreachable", "forked", "classes"]
     round: int
     waited_seconds: Seconds | None = None
     """From the worker's last step in `round` until now."""
     discarded_seconds: Seconds = 0.0
     aggregator: str = ""
     """The one that is unreachable."""
+    classes: ClassList | None = None
+    """Every coordinator gets it, so that a new leader has all votes."""
 
 
 class Receipt(Struct, frozen=True, array_like=True):

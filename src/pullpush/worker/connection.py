@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import ClientWebSocketResponse, WSMessage, WSMsgType
@@ -13,6 +13,7 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, mainta
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
 from pullpush.protocol.records import AttemptId
@@ -51,6 +52,8 @@ class Connection:
         self.announcement_callbacks: list[Callable[[], None]] = []
         self._leaders: dict[str, tuple[Announcement, ClientWebSocketResponse]] = {}
         self._leader_name = ""
+        self._classes: ClassList | None = None
+        self._classes_changed = Signal()
         self._has_joined = False
         self._confirmation: asyncio.Task[None] | None = None
         self._probes: dict[str, asyncio.Task[None]] = {}
@@ -79,12 +82,13 @@ class Connection:
     async def _receive_announcements(self, name: str, path: str) -> WSMessage | None:
         """Returns the message that ended the subscription, or None if the connection failed."""
         try:
-            async with self.transport.subscribe(name, path) as websocket:
+            async with self.transport.subscribe(name, path) as websocket, self._send_classes(websocket):
                 while (message := await websocket.receive()).type == WSMsgType.BINARY:
                     announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
                     self._leaders.pop(name, None)
                     if announcement:
                         self._leaders[name] = announcement, websocket
+                        self._check_classes(announcement)
                     self._follow_leader(name)
                 return message
         except UnavailableError as error:
@@ -96,6 +100,36 @@ class Connection:
         finally:
             if self._leaders.pop(name, None):
                 self._follow_leader(name)
+
+    async def declare_classes(self, classes: ClassList) -> None:
+        """Has every coordinator compare `classes` with the other workers'. A conflict sets `error`."""
+        self._classes = classes
+        self._classes_changed.notify()
+
+    @contextlib.asynccontextmanager
+    async def _send_classes(self, websocket: ClientWebSocketResponse) -> AsyncIterator[None]:
+        """Sends each declared class list on `websocket`, during the `with` block."""
+
+        async def send_changes() -> None:
+            sent: ClassList | None = None
+            while await self._classes_changed.wait_until(lambda: self._classes != sent):  # noqa: B023 - awaited at once
+                sent = self._classes
+                await websocket.send_bytes(msgspec.msgpack.encode(WorkerReport("classes", 0, classes=sent)))
+
+        task = start_task(send_changes())
+        try:
+            yield
+        finally:
+            task.cancel()
+
+    def _check_classes(self, announcement: Announcement) -> None:
+        if announcement.class_conflict:
+            self.error = ConfigError(
+                f"the classes of worker {self.index} differ from the other workers': {announcement.class_conflict}. "
+                "Give every shard the same `class_to_idx` (ImageFolder numbers only the directories that it finds), "
+                "or, if the script maps the labels itself, pass the resulting classes as `Worker(..., class_names=...)`"
+            )
+            self.changed.notify()
 
     def _select_leader(self) -> str:
         return max(self._leaders, key=lambda leader: _get_precedence(self._leaders[leader][0]))
@@ -164,28 +198,32 @@ class Connection:
         assert self.announcement is not None
         return self.announcement
 
-    async def _call_join(self, name: str, known: AttemptId | None = None) -> JoinReply:
+    async def _call_join(self, name: str, known: AttemptId | None = None, is_fork_fatal: bool = True) -> JoinReply:
         try:
             # An idle connection would cost the leader a second file descriptor for each worker.
             return await self.transport.call(name, routes.JOIN, known, headers={"Connection": "close"}, idle_seconds=5)
         except RefusedError as error:
-            if error.reason in _JOIN_ERRORS:
+            if error.reason in _JOIN_ERRORS and (is_fork_fatal or error.reason != "forked"):
                 self.error = _JOIN_ERRORS[error.reason](error.detail)
                 self.changed.notify()
             raise
 
-    async def join_run(self, known: AttemptId | None = None) -> JoinReply:
+    async def join_run(self, known: AttemptId | None = None, *, is_fork_fatal: bool = True) -> JoinReply:
         """Returns the manifest and the commits since the newest snapshot, none older than an announced one.
 
-        Raises IntegrityError if they do not descend from the commit `known`.
+        If they do not descend from the commit `known`, it raises IntegrityError and sets `error`, or, without
+        `is_fork_fatal`, raises RefusedError.
         """
         while True:
             announcement = await self.wait_for_head(0)
-            with contextlib.suppress(*TRANSIENT_ERRORS):
-                reply = await self._call_join(self._leader_name, known)
+            try:
+                reply = await self._call_join(self._leader_name, known, is_fork_fatal)
                 if reply.commits[-1].round >= announcement.head.round:
                     self._has_joined = True
                     return reply
+            except TRANSIENT_ERRORS as error:
+                if isinstance(error, RefusedError) and error.reason == "forked" and not is_fork_fatal:
+                    raise
             await asyncio.sleep(RETRY_SECONDS)
 
     async def send_report(self, report: WorkerReport) -> None:

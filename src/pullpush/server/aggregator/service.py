@@ -18,6 +18,7 @@ from pullpush.protocol.messages import (
 )
 from pullpush.protocol.records import Manifest
 from pullpush.server.aggregator.admission import Admission
+from pullpush.server.aggregator.correction_store import CorrectionStore
 from pullpush.server.aggregator.leader_link import LeaderLink
 from pullpush.server.aggregator.reads import AggregatorReads
 from pullpush.server.aggregator.reduction import create_reduction
@@ -47,6 +48,7 @@ class Aggregator(Service):
         self._offered_manifest: Manifest | None = None
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
+        self._corrections = CorrectionStore(self, self._state)
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
@@ -56,6 +58,7 @@ class Aggregator(Service):
         return self._state.uploads.slicing.manifest if self._state.uploads else self._offered_manifest
 
     async def run(self) -> None:
+        start_task(self._corrections.remove_files_after_run())
         while True:
             self._reads.cache.clear_if_idle()
             await asyncio.sleep(1)

@@ -105,6 +105,7 @@ class Collector:
             epoch=self._term.epoch,
             log_id=self._term.log.registered_id,
             generation=run.generation,
+            resumption=run.resumption if run.generation else None,
             head=run.head.commit,
             sealed_nonce=None if worker is None else run.sealed_nonces.get(worker),
             discarded_nonces={} if worker is None else self.state.discarded_nonces.get(worker, {}),
@@ -150,6 +151,10 @@ class Collector:
         if report.kind == "unreachable":
             if report.aggregator in self.links.live:
                 self._reachability.add_report(report.aggregator, worker, time.monotonic())
+            return
+        if report.kind == "forked":
+            self.state.refusals[worker] = "forked"
+            self.changed.notify()
             return
         self.fleet.add_report(worker, report, self.state.number)
         if report.kind == "diverged":
@@ -199,9 +204,12 @@ class Collector:
             return ""
         missing = self.fleet.connected - self._term.run.revoked - state.contributions.keys()
         diverged = missing & self.fleet.get_diverged()
+        forked = {worker for worker in missing if state.refusals.get(worker) == "forked"}
         groups = {
+            "workers that wait for absent replicas or for `pullpush resume`, since they have verified a round that "
+            "this history lacks": forked,
             "workers that keep reaching NaN or infinity": diverged,
-            "connected workers yet to deliver": missing - diverged,
+            "connected workers yet to deliver": missing - diverged - forked,
         }
         return "".join(
             f"; {label}: {textwrap.shorten(', '.join(map(str, sorted(workers))), 200)}"

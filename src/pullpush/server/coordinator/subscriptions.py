@@ -10,13 +10,13 @@ from aiohttp import WSCloseCode, WSMsgType, web
 
 from pullpush.concurrency import Signal, race
 from pullpush.errors import RefusedError
+from pullpush.protocol.class_list import MAX_CLASS_LIST_BYTES
 from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE
+from pullpush.server.coordinator.class_votes import ClassVotes
 from pullpush.server.coordinator.leader import Leader
 from pullpush.transport.budget import Budget
 from pullpush.transport.service import DECODING_ERRORS, Call
-
-_MAX_REPORT_BYTES = 1024
 
 
 class _CloseFrame(NamedTuple):
@@ -32,6 +32,7 @@ class Subscriptions:
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
+        self._class_votes = ClassVotes()
         self._version = 0
         self._announced = Signal()
 
@@ -57,13 +58,14 @@ class Subscriptions:
 
     async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
         """Streams announcements and receives reports until the subscription ends."""
-        websocket = await call.accept_websocket(_MAX_REPORT_BYTES)
+        websocket = await call.accept_websocket(MAX_CLASS_LIST_BYTES)
         if previous := self._superseded.get(worker):
             code = REPLACED_CLOSE_CODE
             if call.request.path == RECLAIM_PATH:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
+        self._class_votes.remove_list(worker)
         self._notify_leader()
         try:
             with contextlib.suppress(OSError):
@@ -75,6 +77,7 @@ class Subscriptions:
         finally:
             if self._superseded.get(worker) is superseded:
                 del self._superseded[worker]
+                self._class_votes.remove_list(worker)
                 self._notify_leader()
         frame = superseded.result() if superseded.done() else _CloseFrame()
         await websocket.close(code=frame.code, message=frame.reason.encode())
@@ -89,11 +92,14 @@ class Subscriptions:
         while True:
             version = self._version
             leader = self._get_leader()
-            if leader and leader.term.run.head.round != granted_round:
+            announcement = leader.collector.get_announcement(worker) if leader else None
+            if leader and announcement and leader.term.run.head.round != granted_round:
                 if granted_round is not None:
                     budget.grant_round()
+                    if conflict := self._class_votes.judge_new_list(worker, leader.term.config.byzantine_count):
+                        announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
-            await websocket.send_bytes(msgspec.msgpack.encode(leader and leader.collector.get_announcement(worker)))
+            await websocket.send_bytes(msgspec.msgpack.encode(announcement))
             if leader and worker in leader.term.run.revoked:
                 return None
             while version == self._version:
@@ -105,6 +111,9 @@ class Subscriptions:
                 report = msgspec.msgpack.decode(message.data, type=WorkerReport)
             except DECODING_ERRORS:
                 break
-            if leader := self._get_leader():
+            if report.kind == "classes":
+                if report.classes:
+                    self._class_votes.add_list(worker, report.classes)
+            elif leader := self._get_leader():
                 leader.collector.add_worker_report(worker, report)
         return None

@@ -1,0 +1,78 @@
+"""The newest commit that a worker has verified, kept across restarts. See journal/chain-mark.md."""
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from pullpush.config import Config
+from pullpush.errors import IntegrityError, RefusedError
+from pullpush.files import append_digest, compute_hash, read_checked, write_in_place
+from pullpush.protocol.messages import Announcement, JoinReply, WorkerReport
+from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Resumption
+from pullpush.transport.credentials import AUTHORITY, get_credentials_path
+from pullpush.worker.connection import Connection
+
+_RETRY_SECONDS = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _Mark(Struct, frozen=True):
+    authority_hash: str
+    """Identifies the run by its certificate authority. Servers that start it again on empty disks draw a new run id."""
+    commit_id: AttemptId
+    model_hash: str
+    resumption: Resumption
+    """The operator's newest when the commit was the head. A later one clears the mark."""
+
+
+class ChainMark:
+    """Keeps a worker out of a history that lacks a commit that it has verified. No method raises OSError."""
+
+    def __init__(self, config: Config, path: Path) -> None:
+        self._path = path
+        self._authority_hash = compute_hash(get_credentials_path(config, f"{AUTHORITY}.pem").read_bytes())
+        self._has_warned = False
+
+    async def join_run(self, connection: Connection) -> JoinReply:
+        """Joins once the leader's history has the marked commit, or the operator has resumed the run since."""
+        mark = self._load_mark()
+        has_logged = False
+        while mark and mark.resumption.knows_generation((await connection.wait_for_head(0)).generation):
+            with contextlib.suppress(RefusedError):
+                return await connection.join_run(mark.commit_id, is_fork_fatal=False)
+            if not has_logged:
+                _logger.warning(
+                    "worker %d has verified round %d with the model hash %s, which the servers' history lacks; it "
+                    "waits for the replicas that hold that round, or for `pullpush resume`",
+                    *(connection.index, mark.commit_id.round, mark.model_hash),
+                )
+            has_logged = True
+            await connection.send_report(WorkerReport("forked", mark.commit_id.round))
+            await asyncio.sleep(_RETRY_SECONDS)
+        return await connection.join_run()
+
+    def save_commit(self, commit: Commit, announcement: Announcement | None) -> None:
+        """Marks `commit` if it is the announced head. For any other, a `resume` may already have given it up."""
+        if commit.round == 0 or announcement is None or announcement.head != commit:
+            return
+        mark = _Mark(self._authority_hash, commit.id, commit.model_hash, announcement.resumption or NO_RESUMPTION)
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            write_in_place(self._path, append_digest([msgspec.json.encode(mark)]))
+        except OSError as error:
+            if not self._has_warned:
+                _logger.warning("cannot store the newest verified round: %s", error)
+            self._has_warned = True
+
+    def _load_mark(self) -> _Mark | None:
+        """Returns None if the file is missing, damaged or of another run."""
+        with contextlib.suppress(IntegrityError):
+            mark = msgspec.json.decode(read_checked(self._path).data, type=_Mark)
+            if mark.authority_hash == self._authority_hash:
+                return mark
+        return None
