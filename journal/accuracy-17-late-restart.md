@@ -18,7 +18,7 @@ went from 57, 47 and 57% to 59, 47 and 61%, and to 63, 47 and 61%. The first com
 
 **Cost.** 30 ms of CPU per round for a 100 MB model, and 50 MB of disk per worker until the run ends. Nothing is synced.
 
-**Still open.** Workers that resume without their files, on replaced hosts or after a stop under 0.1.0, still relearn the correction. Also, the first round after a stop
+**Later.** A replaced host gets [a copy from an aggregator](correction-copies.md). The first round after a stop
 often has only `min_local_steps`, because its deadline runs while the workers start. That is harmless if it cuts all workers alike. With rounds of 0.1 s on a loaded machine it cut them
 unevenly, and three real runs ended 4.0, 1.6 and 0.0 points behind an uninterrupted one.
 

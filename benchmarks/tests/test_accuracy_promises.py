@@ -8,6 +8,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.battery import SCENARIOS
 from benchmarks.colluding_attacks import AttackOptions, ColludingAttack
+from benchmarks.replacement import continue_run, train_with_copies
 from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario, create_problem
 from benchmarks.sweep import run_once
@@ -128,18 +129,23 @@ def test_attackers_with_the_largest_shards_cost_no_more_than_their_absence():
     assert measure_accuracy(attack="shift-constant", strength=0.1, **LARGEST_SHARDS) > expected - 2
 
 
-@mark_known_issue("ACCURACY-17: workers that resume without their stored corrections make the next commits worse")
 def test_workers_on_replaced_hosts_do_not_lower_the_accuracy():
+    """ACCURACY-17"""
     options = {"round_count": 40, "class_group_count": 4, "adjustment_strength": 0.0, "is_rate_constant": True}
-    simulation = Simulation(Scenario(**SMALL_RUN | options), AlgorithmSettings())
-    accuracies = []
     with threadpool_limits(1):
-        for round_number in range(36):
-            for state in simulation.states if round_number == 30 else ():
-                state.reset()
-            simulation.run_round()
-            accuracies.append(simulation.evaluate()["accuracy"])
-    assert min(accuracies[30:]) > accuracies[29] - 1
+        simulation, copies = train_with_copies(Scenario(**SMALL_RUN | options), 30)
+        accuracy = simulation.evaluate()["accuracy"]
+        assert continue_run(simulation, range(20), copies)[:6].min() > accuracy - 1
+        assert continue_run(simulation, range(5), copies).min() > accuracy - 2
+        assert continue_run(simulation, range(5), {}).min() < accuracy - 10
+
+
+@mark_known_issue("ACCURACY-61: on shards sorted by class, a restart's lost offset and momentum disturb the outer step")
+def test_replacing_all_holders_of_some_classes_costs_at_most_two_points():
+    options = {"round_count": 300, "class_group_count": 4, "adjustment_strength": 0.0, "is_rate_constant": True}
+    with threadpool_limits(1):
+        simulation, copies = train_with_copies(Scenario(**SMALL_RUN | options, seed=6), 100)
+        assert (continue_run(simulation, [], {}) - continue_run(simulation, range(5), copies)).max() < 2
 
 
 @mark_known_issue("ACCURACY-9: attackers that alternate their direction keep their weight")

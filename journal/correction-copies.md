@@ -1,0 +1,63 @@
+# A replaced worker's drift correction (ACCURACY-17)
+
+## Problem
+
+A worker kept its drift correction only on its own disk. On rented machines a worker often returns on another host, and it then
+learned the correction again over about ten rounds. With shards sorted by class, replacing 5 of 20 workers cost up to 36 points. The target was 2.
+
+## Decision
+
+A worker uploads the bytes of its local file to one aggregator of its site, in the background: after its first included round, and then once
+in every 8 rounds, staggered by index. A worker that starts with no file of the run asks its site's aggregators, and then the others, for the newest copy.
+The aggregator stores the sender's host with the copy, and never serves that of a revoked host.
+
+## Options
+
+All figures are simulated: 20 workers, 100 steps a round, five classes per worker, a constant rate, seeds 0 to 9, replaced after round 30 of 40 and
+100 of 300. The five replaced workers are all the holders of five classes. A figure is the most that any of the next 8 commits is below the same commit of the undisturbed run.
+
+| The replacement gets | Added upload | Mean | Worst | Runs over 2, of 20 |
+|---|--:|--:|--:|--:|
+| Control: no replacement, only the correction rounded to 8 bits | | 0.4 | 1.6 | 0 |
+| Nothing | 0 | 21.0 | 36.4 | 20 |
+| The last round's correction, as after a restart on the same host | 200% | 2.1 | 11.6 | 4 |
+| 8 bits, every 4 rounds | 50% | 1.8 | 11.6 | 4 |
+| **8 bits, every 8 rounds** | 25% | 2.1 | 11.6 | 4 |
+| 4 bits, every 8 rounds | 12% | 2.0 | 11.1 | 6 |
+| 4 bits, every 16 rounds | 6% | 2.1 | 11.0 | 6 |
+| 4 bits, every 8 rounds, with the pull-push offset of that round | 25% | 1.2 | 5.3 | 2 |
+| 4 bits, every 8 rounds, with an offset derived from the correction | 12% | 1.6 | 5.9 | 5 |
+| 4 bits, every 8 rounds, with the exact offset, which no copy can have | | 1.0 | 3.9 | 2 |
+| The last round's correction, with the optimizer's momentum | | 1.9 | 11.7 | 5 |
+
+The age and the precision of a copy hardly matter. 8 bits are the local file's encoding, so a copy costs no second pass over the model.
+
+**Wrong guesses.** I expected the age to decide, and a fresh copy to cost nothing. When it cost 11.6, I suspected the filter, but every worker kept its full
+weight. The cause is the pull-push offset. On sorted shards it points toward the worker's own classes in every round, so it acts as a second drift correction, and the outer
+step amplifies one round without it.
+
+**The offset is not restored**, although a stale one halves the remainder. The guarantees say that a worker which missed a round starts from the committed model itself, and
+a replacement has nearly always missed one. It would not reach the target either.
+
+**On paper only.** The aggregators see every upload and could keep each correction themselves, with no traffic. That takes a pass over a float32 model for each worker and
+round, on the servers that should become fewer. Copies on the replicas would cross the links between sites.
+
+## Result
+
+Seeds 70 to 79, a random quarter of the workers, `python -m benchmarks.replacement`. Each cell has the mean, the worst, and the runs of 20 over 2 points.
+
+| Shards and rate | Without copies | With copies | The same workers only miss one round | The undisturbed run's largest change between two commits |
+|---|---|---|---|---|
+| Dirichlet 0.1, constant | 0.8, 1.4, 0 | 0.7, 2.4, 1 | | |
+| Five classes, decaying | 6.8, 26.4, 15 | 0.7, 2.4, 3 | 3.5, 14.4, 8 | 1.5, 8.4, 3 |
+| Five classes, constant | 11.9, 33.1, 17 | 3.5, 11.0, 10 | 7.6, 33.6, 15 | 4.3, 14.3, 12 |
+
+**The target of 2 points is missed**, narrowly in the first two rows and widely in the third (ACCURACY-61). What remains is less than one missed round costs there, and about
+the run's own oscillation, so no better hand-over removes it. It needs an outer step that is less sensitive on sorted shards (ACCURACY-10).
+
+## Details
+
+- A copy is soft state. It is not synced, a full disk only loses it, and the reader checks its digest and that it is finite. A hostile worker can poison the copy of its own index
+  and then leave; its replacement then deviates until the correction has decayed, which is no more than that index could do before.
+- The upload does not wait in the contributions' queue, so a slow disk cannot make a worker late. It opens a second connection only if the two overlap.
+- A downloaded correction is loaded once on each host, like a local file, since a correction on which the script crashes would end every restart (HANG-94).
