@@ -17,14 +17,17 @@ from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
+from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Announcement, ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
 from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
+from pullpush.worker.chain_mark import ChainMark
 from pullpush.worker.committed_model import CommittedModel
 from pullpush.worker.connection import Connection
+from pullpush.worker.correction_copies import CorrectionCopies
 from pullpush.worker.correction_files import CorrectionFiles
 from pullpush.worker.environment import (
     INITIAL_MODEL_VARIABLE,
@@ -191,6 +194,10 @@ class ArrayWorker:
         self._round = Round(head.round + 1, head.schedule_round, head.model_hash, self._local_steps, outer_momentum)
         return self._round
 
+    def declare_classes(self, labels: Iterable[tuple[int, str]]) -> None:
+        """States the class name of each label index. If the others' differ, the next commit raises ConfigError."""
+        self._thread.run(self._connection.declare_classes(ClassList.from_entries(labels)))
+
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
         record_progress()
@@ -281,7 +288,8 @@ class ArrayWorker:
         self._shard_checksum = membership.compute_shard_checksum()
 
     def _join_run(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
-        reply = self._thread.run(self._connection.join_run())
+        mark = ChainMark(self.config, select_worker_state_directory(self.config) / "marks" / f"worker-{self.index}")
+        reply = self._thread.run(mark.join_run(self._connection))
         reply.manifest.check_config(self.config)
         self._min_local_steps = reply.membership.apply_to(self.config).min_local_steps
         self.algorithm = reply.manifest.get_algorithm(self.config)
@@ -292,15 +300,16 @@ class ArrayWorker:
 
         self._consensus = ConsensusState(self.algorithm, self.layout.block_tensors)
         self._set_gain_factor(reply.membership)
-        self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus)
+        self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus, mark)
         self._committed.load_head(reply, tensors)
 
         self.parameters = self._consensus.local
         self.start = self._consensus.start
         self.correction = self._consensus.correction
         directory = select_worker_state_directory(self.config) / "corrections"
-        self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction)
-        self._correction_files.load_correction(self.verified_commit.round)
+        copies = CorrectionCopies(self._thread, self._connection) if self.algorithm.drift_gain else None
+        self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction, copies)
+        self._correction_files.restore_correction(self.verified_commit.round)
         self.statistics_file = StatisticsFile(directory, reply.manifest.run_id, self.index)
         self.rates_file = StatisticsFile(directory, reply.manifest.run_id, self.index, "rates")
         state = self._committed.state

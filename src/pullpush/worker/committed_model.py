@@ -12,6 +12,7 @@ from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import JoinReply
 from pullpush.protocol.records import Commit
 from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.worker.chain_mark import ChainMark
 from pullpush.worker.connection import Connection
 from pullpush.worker.downloader import Downloader
 from pullpush.worker.transfers import order_slices
@@ -22,13 +23,16 @@ _logger = logging.getLogger(__name__)
 class CommittedModel:
     """`state` is the model of `commit`, verified by its hash. The methods block the training thread."""
 
-    def __init__(self, thread: LoopThread, connection: Connection, slicing: Slicing, consensus: ConsensusState) -> None:
+    def __init__(
+        self, thread: LoopThread, connection: Connection, slicing: Slicing, consensus: ConsensusState, mark: ChainMark
+    ) -> None:
         self.state = ModelState(slicing)
         self.commit: Commit
         self.downloader = Downloader(connection, slicing)
         self._thread = thread
         self._connection = connection
         self._consensus = consensus
+        self._mark = mark
 
     def load_head(self, reply: JoinReply, tensors: Mapping[str, Array]) -> None:
         """Loads the last commit of `reply`. If `tensors` are the model of round 0, that need not be downloaded."""
@@ -84,3 +88,4 @@ class CommittedModel:
                 self.state.apply_slice(index, download.result(), commit.outer_coefficients, observe=observe)
         self.state.check_hash(commits[-1])
         self.commit = commits[-1]
+        self._mark.save_commit(self.commit, self._connection.announcement)

@@ -13,6 +13,7 @@ from pullpush.worker.array_worker import ArrayWorker, Round
 from pullpush.worker.environment import load_worker_config
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.batches import Batch, repeat_batches
+from pullpush.worker.torch.class_names import find_class_labels
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
@@ -48,6 +49,8 @@ class Worker:
         scheduler_unit: What the scheduler counts. By default optimizer steps if the loop steps it after each of
             them, and otherwise rounds. Either way the worker positions it, and the loop's calls have no effect.
         index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
+        class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
+            `class_to_idx` or `classes`.
         on_round_end: Called when the local model is in the flat arrays, before the upload.
     """
 
@@ -61,6 +64,7 @@ class Worker:
         scheduler: Scheduler | None = None,
         scheduler_unit: SchedulerUnit | None = None,
         index: int | None = None,
+        class_names: Iterable[str] | None = None,
         on_round_end: Callable[[ArrayWorker], None] | None = None,
     ) -> None:
         # These checks precede ArrayWorker, at which the launcher's first run of the script exits.
@@ -78,6 +82,7 @@ class Worker:
         self._batch_norm.import_statistics(self.array_worker.statistics_file.load_state())
         self.config = self.array_worker.config
         self.index = self.array_worker.index
+        self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
         self._model = model
         self._on_round_end = partial(on_round_end, self.array_worker) if on_round_end else None
         self._initial_samples = sample_parameters(model)
@@ -122,6 +127,8 @@ class Worker:
         Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
         """
         with record_loop():
+            if labels := find_class_labels(loader) if self._class_labels is None else self._class_labels:
+                self.array_worker.declare_classes(labels)
             is_first_call = not self._local_round.has_begun
             if is_first_call:
                 check_single_process(self._model)

@@ -1,0 +1,86 @@
+"""LOSS-5: restarted workers keep servers that all return with old disks from committing a round again."""
+
+import contextlib
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.clusters import start_array_cluster
+from pullpush import Client
+from pullpush.config import RunSettings
+from pullpush.errors import UnavailableError
+from tests.cli.commands import wait_until
+from tests.server.test_correction_files import TENSORS, train_rounds
+
+RUN = RunSettings(rounds=20, local_steps=10, quorum=2)
+WORKER_DIRECTORY_NAMES = ("corrections", "marks")
+
+
+def copy_server_disks(source, target):
+    target.mkdir(exist_ok=True)
+    for path in target.iterdir():
+        if path.name not in WORKER_DIRECTORY_NAMES:
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(source, target, dirs_exist_ok=True, ignore=shutil.ignore_patterns(*WORKER_DIRECTORY_NAMES))
+
+
+def swap_server_disks(cluster, *, save_to=None, restore_from=None):
+    for process in cluster.processes.values():
+        process.kill()
+    if save_to:
+        copy_server_disks(cluster.config.resolve_path("data"), save_to)
+    if restore_from:
+        copy_server_disks(restore_from, cluster.config.resolve_path("data"))
+    cluster.start()
+
+
+def read_reason(client):
+    with contextlib.suppress(UnavailableError):
+        return client.get_status().reason
+    return ""
+
+
+@pytest.mark.parametrize("old_round", [None, 2], ids=["empty disks", "old disks"])
+@pytest.mark.parametrize("remedy", ["newer disks", "resume"])
+def test_restarted_workers_wait_for_their_round_or_for_a_resume(tmp_path, old_round, remedy):
+    old_disks, new_disks = tmp_path / "old", tmp_path / "new"
+    old_disks.mkdir()
+    executor = ThreadPoolExecutor(1)
+    with start_array_cluster(tmp_path / "run", TENSORS, RUN, worker_count=2) as cluster:
+        train_rounds(cluster, 2)
+        if old_round:
+            swap_server_disks(cluster, save_to=old_disks)
+        train_rounds(cluster, 3)
+        with Client(cluster.config) as client:
+            expected = client.get_head().commit
+        swap_server_disks(cluster, save_to=new_disks, restore_from=old_disks)
+
+        training = executor.submit(train_rounds, cluster, 1)
+        with Client(cluster.config) as client:
+            wait_until(lambda: "verified a round that this history lacks: 0, 1" in read_reason(client))
+            assert client.get_head().round == (old_round or 0)
+            if remedy == "resume":
+                client.resume(old_round or 0)
+        if remedy == "newer disks":
+            swap_server_disks(cluster, restore_from=new_disks)
+        training.result()
+        with Client(cluster.config) as client:
+            head = client.get_head().commit
+        if remedy == "resume":
+            assert head.round == (old_round or 0) + 1
+        else:
+            assert (head.round, head.parent_attempt) == (6, expected.attempt)
+
+
+def test_mark_of_another_run_or_a_damaged_one_is_ignored(tmp_path):
+    with start_array_cluster(tmp_path / "first", TENSORS, RUN, worker_count=2) as cluster:
+        train_rounds(cluster, 2)
+        marks = cluster.config.get_data_directory("marks")
+    damaged_path, _ = sorted(marks.iterdir())
+    damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
+    with start_array_cluster(tmp_path / "second", TENSORS, RUN, worker_count=2) as cluster:
+        shutil.copytree(marks, cluster.config.get_data_directory("marks"))
+        train_rounds(cluster, 1)
+        with Client(cluster.config) as client:
+            assert client.get_head().round == 1
