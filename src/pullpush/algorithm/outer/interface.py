@@ -9,12 +9,17 @@ import numpy as np
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.settings import ResolvedSettings
 
+RebasedLayers = tuple[tuple[int, float], ...]
+"""The index and the `eps` of each BatchNorm layer that a calibration round rebases."""
+
 
 class OuterCoefficients(NamedTuple):
     """Everything about a step that varies by round or by setting. The commit stores it, so replay needs no settings."""
 
     rate: float
     momentum: float
+    rebased_layers: RebasedLayers | None = None
+    """Unless it is None, the round makes this rebase instead of an outer step."""
 
     def damp_rate(self, factor: float) -> "OuterCoefficients":
         """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""

@@ -37,7 +37,8 @@ class NesterovOptimizer(OuterOptimizer):
         next_model: Floats,
         next_state: Mapping[str, Floats],
     ) -> None:
-        apply_nesterov_step(update, *coefficients, model, state["velocity"], next_model, next_state["velocity"])
+        rate, momentum = coefficients.rate, coefficients.momentum
+        apply_nesterov_step(update, rate, momentum, model, state["velocity"], next_model, next_state["velocity"])
 
 
 @compile_kernel()
