@@ -111,8 +111,8 @@ def test_digest_without_lengths_is_not_compared_with_those_that_have_them():
     assert not find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0))
 
 
-@pytest.mark.xfail(strict=True, reason="WRONG-12: a function's factors may depend on the initial rate")
 def test_worker_with_another_initial_rate_and_another_function_is_outvoted():
+    """WRONG-12"""
     digests = {}
     for index, (rate, length) in enumerate([(0.1, 100), (0.1, 100), (0.2, 110)]):
         optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate)
@@ -120,3 +120,50 @@ def test_worker_with_another_initial_rate_and_another_function_is_outvoted():
         schedule.begin_round(5)
         digests[index] = schedule.compute_digest()
     assert find_outvoted_workers(digests, SimpleNamespace(worker_count=3, quorum=3, byzantine_count=0)) == {2}
+
+
+class LinearDecay(schedulers.LRScheduler):
+    def __init__(self, optimizer, length):
+        self.length = length
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (1 - self.last_epoch / self.length) for rate in self.base_lrs]
+
+
+def create_function_phase(optimizer, value):
+    parts = [schedulers.ConstantLR(optimizer, 0.5, 50), schedulers.LambdaLR(optimizer, lambda step: 1 - step / value)]
+    return schedulers.SequentialLR(optimizer, parts, [50])
+
+
+SCHEDULE_FAMILIES = {
+    "one late round": lambda optimizer, value: lambda position: 0.5 if position == value - 31 else 1,
+    "step": lambda optimizer, value: schedulers.StepLR(optimizer, 50, gamma=10 / value),
+    "exponential": lambda optimizer, value: schedulers.ExponentialLR(optimizer, 1 - 1 / value),
+    "polynomial": lambda optimizer, value: schedulers.PolynomialLR(optimizer, 100, power=value / 100),
+    "linear": lambda optimizer, value: schedulers.LinearLR(optimizer, 1, 1 / value, 100),
+    "multiplicative": lambda optimizer, value: schedulers.MultiplicativeLR(
+        optimizer, lambda step: 1 - 1 / step / value
+    ),
+    "one-cycle": lambda optimizer, value: schedulers.OneCycleLR(
+        optimizer, float(optimizer.defaults["lr"]), 100, pct_start=30 / value
+    ),
+    "cyclic": lambda optimizer, value: schedulers.CyclicLR(
+        optimizer, float(optimizer.defaults["lr"]) / value, float(optimizer.defaults["lr"]), 10
+    ),
+    "function in a phase": create_function_phase,
+    "own class": LinearDecay,
+}
+
+
+@pytest.mark.parametrize("rate_type", [float, torch.tensor])
+@pytest.mark.parametrize("name", SCHEDULE_FAMILIES)
+def test_only_the_worker_with_other_factors_is_outvoted_whatever_the_initial_rates(name, rate_type):
+    """WRONG-12"""
+    digests = {}
+    for index, (rate, value) in enumerate([(0.1, 100), (0.3, 100), (0.007, 100), (0.2, 110)]):
+        optimizer = torch.optim.SGD([torch.zeros(1)], lr=rate_type(rate), momentum=0.9)
+        schedule = Schedule(optimizer, SCHEDULE_FAMILIES[name](optimizer, value), "round", 100, 5)
+        schedule.begin_round(1 if name == "own class" else 0)
+        digests[index] = schedule.compute_digest()
+    assert find_outvoted_workers(digests, SimpleNamespace(worker_count=4, quorum=4, byzantine_count=0)) == {3}

@@ -77,6 +77,14 @@ def create_optimizer():
     return torch.optim.SGD([torch.zeros(1)], lr=0.1, momentum=0.9)
 
 
+def mark_round(optimizer, schedule_round):
+    """Gives the optimizer the entry that it has in a checkpoint from a run."""
+    other = create_optimizer()
+    Schedule(other, lambda _: 1.0, None, ROUNDS, LOCAL_STEPS).begin_round(schedule_round)
+    for group in optimizer.param_groups:
+        group.update({key: value for key, value in other.state_dict()["param_groups"][0].items() if "pullpush" in key})
+
+
 def get_options(optimizer):
     return optimizer.param_groups[0]["lr"], optimizer.param_groups[0]["momentum"]
 
@@ -90,6 +98,7 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
     for step in range(STEP_COUNT - 1):
         expected.append(get_options(optimizer))
         if step == saved_step:
+            mark_round(optimizer, step // LOCAL_STEPS)
             optimizer_state, scheduler_state = copy.deepcopy((optimizer.state_dict(), scheduler.state_dict()))
         scheduler.step()
 
@@ -101,12 +110,14 @@ def test_restarted_worker_that_repeats_rounds_has_the_uninterrupted_rates(name, 
         optimizer.load_state_dict(optimizer_state)
     if checkpoint in ("scheduler", "both"):
         scheduler.load_state_dict(scheduler_state)
-    schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS, has_started=True)
+    schedule = Schedule(optimizer, scheduler, "step", ROUNDS, LOCAL_STEPS)
     for schedule_round in (first_round, 10, 10, 11, 15):
         schedule.begin_round(schedule_round)
         for step in range(LOCAL_STEPS):
             schedule.begin_step(step)
             assert get_options(optimizer) == pytest.approx(expected[schedule_round * LOCAL_STEPS + step], rel=1e-9)
+            peak_rate = max(rate for rate, _ in expected[: schedule_round * LOCAL_STEPS + step + 1])
+            assert schedule.get_peak_rates()[0] == pytest.approx(peak_rate, rel=1e-9)
 
 
 def test_option_that_depends_on_its_previous_value_keeps_the_value_of_the_checkpoint():
@@ -208,7 +219,8 @@ def test_checkpoint_from_inside_round_1_is_accepted_if_the_loop_steps_the_schedu
     optimizer = create_optimizer()
     scheduler = schedulers.LinearLR(optimizer, start_factor=0.1, total_iters=15)
     optimizer.param_groups[0]["lr"] = 0.01 + 0.09 * 10 / 15
-    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS, has_started=True)
+    mark_round(optimizer, 0)
+    schedule = Schedule(optimizer, scheduler, None, ROUNDS, LOCAL_STEPS)
     schedule.begin_round(0)
     assert get_options(optimizer)[0] == pytest.approx(0.01)
     if is_stepped:
@@ -221,9 +233,8 @@ def test_checkpoint_from_inside_round_1_is_accepted_if_the_loop_steps_the_schedu
 
 def test_optimizer_checkpoint_from_inside_round_1_starts_at_the_first_rate():
     optimizer = load_finished_optimizer(0.1 * 0.99**7)
-    Schedule(
-        optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS, has_started=True
-    ).begin_round(0)
+    mark_round(optimizer, 0)
+    Schedule(optimizer, SCHEDULERS["exponential"](optimizer), "step", ROUNDS, LOCAL_STEPS).begin_round(0)
     assert get_options(optimizer)[0] == 0.1
 
 
@@ -332,13 +343,20 @@ def test_option_that_on_round_end_assigns_is_refused_before_round_1_commits(tmp_
     assert worker.array_worker.verified_commit.round == 0
 
 
-def read_first_rate(cluster, learning_rate, create_scheduler, unit):
-    """Starts a worker whose optimizer has `learning_rate` and an `initial_lr` of 0.1, and stops it before a step."""
+def read_first_rate(cluster, learning_rate, create_scheduler, unit, checkpoint=None):
+    """Starts a worker whose optimizer has `learning_rate` and an `initial_lr` of 0.1, and stops it before a step.
+
+    The other entries of its parameter group come from the dict `checkpoint`, and are saved there.
+    """
     model = create_classifier()
-    optimizer = torch.optim.SGD([{"params": model.parameters(), "initial_lr": 0.1}], learning_rate)
+    optimizer = torch.optim.SGD(
+        [{**(checkpoint or {}), "params": model.parameters(), "initial_lr": 0.1, "lr": learning_rate}]
+    )
     options = {"scheduler": create_scheduler(optimizer), "scheduler_unit": unit, "index": 0}
     with Worker(model, optimizer, cluster.config.path, **options) as worker:
         next(worker.iterate(create_batches(0)))
+    if checkpoint is not None:
+        checkpoint.update(optimizer.state_dict()["param_groups"][0])
     return get_options(optimizer)[0]
 
 
@@ -350,15 +368,18 @@ def read_first_rate(cluster, learning_rate, create_scheduler, unit):
     ],
     ids=["WRONG-41", "HANG-71"],
 )
-def test_rate_of_round_1_is_a_checkpoint_only_after_an_earlier_start(
+def test_rate_of_round_1_is_a_checkpoint_only_if_the_optimizer_was_saved_in_that_round(
     tmp_path, create_scheduler, unit, loaded_rate, expected
 ):
     with start_cluster(tmp_path, create_classifier(), rounds=ROUNDS, local_steps=LOCAL_STEPS) as cluster:
         for _ in range(2):
             with pytest.raises(ConfigError, match="initial_lr"):
                 read_first_rate(cluster, loaded_rate, create_scheduler, unit)
-        assert read_first_rate(cluster, 0.1, create_scheduler, unit) == pytest.approx(expected)
-        assert read_first_rate(cluster, loaded_rate, create_scheduler, unit) == pytest.approx(expected)
+        checkpoint = {}
+        assert read_first_rate(cluster, 0.1, create_scheduler, unit, checkpoint) == pytest.approx(expected)
+        assert read_first_rate(cluster, loaded_rate, create_scheduler, unit, checkpoint) == pytest.approx(expected)
+        with pytest.raises(ConfigError, match="initial_lr"):
+            read_first_rate(cluster, loaded_rate, create_scheduler, unit)
 
 
 @pytest.mark.parametrize("checkpoint_round", range(1, 10))

@@ -176,7 +176,6 @@ class ArrayWorker:
             self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
             self.statistics_file.remove_files()
-            self.rates_file.remove_files()
             record_final_model()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
@@ -311,7 +310,6 @@ class ArrayWorker:
         self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction, copies)
         self._correction_files.restore_correction(self.verified_commit.round)
         self.statistics_file = StatisticsFile(directory, reply.manifest.run_id, self.index)
-        self.rates_file = StatisticsFile(directory, reply.manifest.run_id, self.index, "rates")
         state = self._committed.state
         self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""

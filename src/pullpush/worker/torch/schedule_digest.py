@@ -1,36 +1,78 @@
-"""Summarizes a schedule, so that the leader can compare the workers of a round."""
+"""Describes a schedule's factors for the whole run, so that the leader can compare the workers of a round.
 
+Stepping a torch scheduler through a million steps takes seconds, and its last bits depend on the initial rate. Its
+parameters determine the same factors exactly. See journal/schedule-agreement.md.
+"""
+
+import math
+from collections import Counter
 from collections.abc import Iterable
 
 import numpy as np
 from blake3 import blake3
+from torch.optim import lr_scheduler as schedulers
 from torch.optim.lr_scheduler import LRScheduler
 
-_POSITION_ATTRIBUTES = "T_0", "T_max", "_milestones", "milestones", "step_size", "total_iters", "total_steps"
-_SAMPLE_COUNT = 33
+_LENGTH_ATTRIBUTES = "T_0", "T_max", "_milestones", "milestones", "step_size", "total_iters", "total_steps"
+_SHAPE_ATTRIBUTES = "T_mult", "end_factor", "factor", "gamma", "power", "start_factor", "step_ratio", "total_size"
+_OPTION_ATTRIBUTES = "_anneal_func_type", "mode", "scale_mode"
+_FACTOR_RESOLUTION = 1e-4
+"""Coarse enough for a rate in a float32 tensor, which is rounded differently for each initial rate."""
 
 
-def list_lengths(scheduler: LRScheduler | None) -> list[float]:
-    """Returns the lengths and milestones of the scheduler and its phases, which do not depend on the initial rate."""
-    values: list[float] = []
-    for name in _POSITION_ATTRIBUTES:
+def describe_schedule(scheduler: LRScheduler, positions: list[int]) -> list[str]:
+    """Returns texts that depend on the factors at `positions`, but not on the initial rate or on `eta_min`."""
+    texts = [next(base.__name__ for base in type(scheduler).__mro__ if base.__module__ == LRScheduler.__module__)]
+    for name in (*_LENGTH_ATTRIBUTES, *_SHAPE_ATTRIBUTES):
         value = getattr(scheduler, name, None)
-        positions = list(value) if isinstance(value, Iterable) else [value]
-        values += [position for position in positions if isinstance(position, int | float)]
-    return values + [value for part in getattr(scheduler, "_schedulers", []) for value in list_lengths(part)]
+        values = sorted(value.elements()) if isinstance(value, Counter) else value
+        for number in values if isinstance(values, Iterable) else [values]:
+            if isinstance(number, int | float | np.number):
+                texts.append(f"{name}={number:.12g}")
+    texts += [value for name in _OPTION_ATTRIBUTES if isinstance(value := getattr(scheduler, name, None), str)]
+    texts += _describe_cycle(scheduler)
+    for function in getattr(scheduler, "lr_lambdas", []):
+        # The constructor of MultiplicativeLR does not call its function.
+        first_position = int(isinstance(scheduler, schedulers.MultiplicativeLR))
+        factors = [float(function(position)) for position in positions if position >= first_position]
+        texts.append(compute_digest(factors))
+    parts = getattr(scheduler, "_schedulers", [])
+    starts = [0, *scheduler._milestones, math.inf] if isinstance(scheduler, schedulers.SequentialLR) else None
+    for index, part in enumerate(parts):
+        start, stop = starts[index : index + 2] if starts else (0, math.inf)
+        texts += describe_schedule(part, [int(position - start) for position in positions if start <= position < stop])
+    return texts
 
 
-def describe_schedule(scheduler: LRScheduler, run_length: int) -> list[float]:
-    """Returns numbers that determine later rates and do not change with the position, as far as they are known."""
-    values = list_lengths(scheduler)
-    for function in getattr(scheduler, "lr_lambdas", [])[-1:]:
-        values += [float(function(int(position))) for position in np.linspace(0, run_length - 1, _SAMPLE_COUNT)]
-    for part in getattr(scheduler, "_schedulers", []):
-        # A function that belongs to a shorter phase need not be defined for the whole run.
-        values += describe_schedule(part, run_length=1)
-    return values
+def _describe_cycle(scheduler: LRScheduler) -> list[str]:
+    """These schedulers take absolute rates, whose ratios are the factors."""
+    ratios = []
+    if isinstance(scheduler, schedulers.OneCycleLR):
+        group = scheduler.optimizer.param_groups[0]
+        ratios = [group["initial_lr"] / group["max_lr"], group["min_lr"] / group["max_lr"]] if group["max_lr"] else []
+        ratios += [phase["end_step"] for phase in scheduler._schedule_phases]
+    elif isinstance(scheduler, schedulers.CyclicLR) and scheduler.max_lrs[0]:
+        ratios = [scheduler.base_lrs[0] / scheduler.max_lrs[0]]
+    return [f"{float(ratio):.5g}" for ratio in ratios]
+
+
+def has_custom_formula(scheduler: LRScheduler) -> bool:
+    """Returns whether a class of the script computes rates, so that `describe_schedule` does not determine them."""
+    methods = [vars(base).get(name) for base in type(scheduler).__mro__ for name in ("get_lr", "step")]
+    is_custom = any(method and not method.__module__.startswith(("torch.", "pullpush.")) for method in methods)
+    return is_custom or any(map(has_custom_formula, getattr(scheduler, "_schedulers", [])))
+
+
+def describe_factor(factor: float) -> str:
+    """The offset keeps round factors, such as 1/32, away from the boundaries between two results."""
+    return f"{factor / _FACTOR_RESOLUTION + 1 / math.pi:.0f}"
 
 
 def compute_digest(values: list[float]) -> str:
     """Hashes `1 + values` in float32, because the last bits of a cosine differ between machines, most near zero."""
     return blake3((1 + np.array(values, np.float64)).astype(np.float32).tobytes()).hexdigest(8)
+
+
+def hash_texts(texts: list[str]) -> str:
+    """Hashes a result of `describe_schedule`."""
+    return blake3(" ".join(texts).encode()).hexdigest(8)

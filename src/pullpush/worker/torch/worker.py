@@ -25,7 +25,6 @@ from pullpush.worker.torch.schedule_checks import (
     check_scheduler,
     select_unit,
 )
-from pullpush.worker.torch.start_marker import StartMarker
 from pullpush.worker.torch.tensors import (
     convert_to_arrays,
     describe_tensors,
@@ -87,16 +86,7 @@ class Worker:
         self._on_round_end = partial(on_round_end, self.array_worker) if on_round_end else None
         self._initial_samples = sample_parameters(model)
         run = self.config.run
-        self._start_marker = StartMarker(self.config, self.index)
-        schedule = Schedule(
-            optimizer,
-            scheduler,
-            scheduler_unit,
-            run.rounds,
-            run.local_steps,
-            has_started=self._start_marker.has_started,
-            rates_file=self.array_worker.rates_file,
-        )
+        schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
         self._local_round = LocalRound(model, optimizer, self.array_worker, self.index, schedule, self._batch_norm)
 
     @property
@@ -149,7 +139,6 @@ class Worker:
 
     def _begin_round(self) -> None:
         self._local_round.begin(self.array_worker.begin_round())
-        self._start_marker.record_round(is_first=self.round is not None and self.round.number == 1)
 
     def _finish_round(self) -> None:
         work = self._local_round.finish(self.array_worker.min_local_steps, self._on_round_end)

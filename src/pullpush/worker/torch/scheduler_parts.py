@@ -1,0 +1,81 @@
+"""Reads the position and the rates of a torch scheduler, which may hold other schedulers."""
+
+import copy
+import inspect
+from types import SimpleNamespace
+from typing import Any
+
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, SequentialLR
+
+from pullpush.worker.torch.group_options import assign_rates
+
+
+def read_counters(scheduler: LRScheduler) -> set[tuple[int, str, float]]:
+    """Returns the numbers in the attributes of all parts. A subclass may keep its progress in any of them."""
+    return {
+        (index, name, max(number, 0))  # A part that has not begun is at -1 or 0.
+        for index, part in enumerate(list_parts(scheduler))
+        for name, value in vars(part).items()
+        if name not in ("_step_count", "_last_lr")
+        for number in (value if isinstance(value, list | tuple) else [value])
+        if isinstance(number, int | float)
+    }
+
+
+def list_parts(scheduler: LRScheduler) -> list[LRScheduler]:
+    """Returns the scheduler and all that it holds in attributes, also within a list, a tuple or a dict."""
+    parts = [scheduler]
+    for part in parts:
+        for value in vars(part).values():
+            members = list(value.values()) if isinstance(value, dict) else value
+            for member in members if isinstance(members, list | tuple) else [members]:
+                if isinstance(member, LRScheduler) and member not in parts:
+                    parts.append(member)
+    return parts
+
+
+def restore_rates(scheduler: LRScheduler) -> None:
+    """Gives the optimizer the rates of the scheduler's position, since most schedulers derive a rate from the last.
+
+    They differ if the script has loaded a checkpoint of only one of the two.
+    """
+    rates = compute_first_rates(scheduler) if get_position(scheduler) == 0 else None
+    if rates is None:
+        # The `step` of a subclass need not maintain `_last_lr`.
+        is_current = get_position(scheduler) == 0 or not _has_custom_step(scheduler)
+        rates = getattr(scheduler, "_last_lr", []) if is_current else []
+    assign_rates(scheduler.optimizer, rates)
+
+
+def _has_custom_step(scheduler: LRScheduler) -> bool:
+    # Schedule's own `step` is a bound method.
+    owners = [
+        base for base in type(scheduler).__mro__ if "step" in vars(base) and not inspect.ismethod(vars(base)["step"])
+    ]
+    return owners[0].__module__ != LRScheduler.__module__
+
+
+def compute_first_rates(scheduler: LRScheduler, rates: list[Any] | None = None) -> list[Any] | None:
+    """Repeats a scheduler's construction from `initial_lr`. The real one started from a checkpoint's rates, if any."""
+    groups = scheduler.optimizer.param_groups
+    rates = rates or [group.get("initial_lr", group["lr"]) for group in groups]
+    if isinstance(scheduler, SequentialLR | ChainedScheduler):
+        parts = scheduler._schedulers[:1] if isinstance(scheduler, SequentialLR) else scheduler._schedulers
+        for part in parts:
+            if (rates := compute_first_rates(part, rates)) is None:
+                break
+        return rates
+    if len(list_parts(scheduler)) > 1 or _has_custom_step(scheduler) or type(scheduler).get_lr is LRScheduler.get_lr:
+        return None
+    duplicate: Any = copy.copy(scheduler)
+    initial_groups = [group | {"lr": rate} for group, rate in zip(groups, rates, strict=True)]
+    duplicate.optimizer = SimpleNamespace(**vars(scheduler.optimizer) | {"param_groups": initial_groups})
+    duplicate._is_initial = duplicate._get_lr_called_within_step = True
+    return list(duplicate.get_lr())
+
+
+def get_position(scheduler: LRScheduler | None) -> int:
+    """Returns the steps that the scheduler has taken, which is not 0 if the script has loaded a checkpoint."""
+    if isinstance(scheduler, ChainedScheduler):
+        return get_position(scheduler._schedulers[0])
+    return int(getattr(scheduler, "last_epoch", 0))
