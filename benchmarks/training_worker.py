@@ -152,7 +152,7 @@ def run_worker(config, job, data, index):
         on_round_end=(lambda _: corrupt_upload(job, worker, generator)) if is_attacker else None,
     ) as worker:
         recorder = RoundRecorder(worker, model)
-        for inputs, labels in worker.iterate(data.iterate_batches(index)):
+        for inputs, labels in worker.iterate(lambda start_step: data.iterate_batches(index, start_step)):
             if worker.step_count == 0:
                 recorder.record_round_start()
                 slowdown = 1.0

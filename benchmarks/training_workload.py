@@ -22,9 +22,9 @@ class TrainingData:
         self.slowdown_indices = self.problem.get_slowdown_indices(seed)
         prepare_for_fork(self.task)
 
-    def iterate_batches(self, index):
+    def iterate_batches(self, index, start_step=0):
         """Yields worker `index`'s batches without end, drawn with replacement."""
-        generator = np.random.default_rng([self.task.seed, 4, index])
+        generator = np.random.default_rng([self.task.seed, 4, index, start_step])
         inputs, labels = self.problem.shards[index]
         while True:
             for rows in generator.integers(len(labels), size=(64, self.task.batch_size)):

@@ -173,7 +173,7 @@ def test_infinite_second_moment_is_reset_after_an_included_round(tmp_path):
     batches[0][0][:, 0] = 1e30
     with start_cluster(tmp_path, model, rounds=2, local_steps=2, algorithm=PLAIN_AVERAGE) as cluster:
         with Worker(model, optimizer, cluster.config.path, index=0) as worker:
-            for batch in worker.iterate(iter(batches)):
+            for batch in worker.iterate(batches):
                 take_step(model, optimizer, batch)
         assert len(read_records(cluster)) == 2
     assert optimizer.state[model.weight]["exp_avg_sq"].isfinite().all()

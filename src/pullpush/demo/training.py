@@ -2,9 +2,8 @@
 
 import gc
 import importlib
-import itertools
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import numpy as np
 import torch
@@ -34,18 +33,25 @@ class Scenario(Struct, frozen=True, kw_only=True):
 
 
 class _ShuffledBatches:
-    """A loader for tensors in memory. A DataLoader would cost more than the training step."""
+    """A sequence of batches from tensors in memory. A DataLoader would cost more than the training step."""
 
     def __init__(self, inputs: Tensor, labels: Tensor, batch_size: int) -> None:
         self._inputs = inputs
         self._labels = labels
         self._batch_size = batch_size
+        self.set_epoch(0)
 
-    def __iter__(self) -> Iterator[tuple[Tensor, Tensor]]:
+    def set_epoch(self, epoch: int) -> None:
+        """Draws a new order. The worker has seeded torch's generator from the epoch."""
         order = torch.randperm(len(self._labels))
-        sample_count = len(order) - len(order) % self._batch_size
-        for indices in order[:sample_count].view(-1, self._batch_size):
-            yield self._inputs.index_select(0, indices), self._labels.index_select(0, indices)
+        self._batch_indices = order[: len(order) - len(order) % self._batch_size].view(-1, self._batch_size)
+
+    def __len__(self) -> int:
+        return len(self._batch_indices)
+
+    def __getitem__(self, offset: int) -> tuple[Tensor, Tensor]:
+        indices = self._batch_indices[offset]
+        return self._inputs.index_select(0, indices), self._labels.index_select(0, indices)
 
 
 def _take_step(
@@ -64,15 +70,15 @@ def prepare_for_fork(task: Task) -> None:
     torch.set_num_threads(1)
     model = task.create_model()
     optimizer = task.create_optimizer(model)
-    for batch in itertools.islice(_ShuffledBatches(*task.get_shard(0), task.batch_size), 3):
-        _take_step(model, optimizer, nn.CrossEntropyLoss(), batch)
+    batches = _ShuffledBatches(*task.get_shard(0), task.batch_size)
+    for offset in range(min(len(batches), 3)):
+        _take_step(model, optimizer, nn.CrossEntropyLoss(), batches[offset])
     gc.freeze()  # A collection in a fork would write to the shared objects, and so copy their pages.
 
 
 def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_joined: Callable[[], None]) -> None:
     """Trains as worker `index` until the run ends."""
     generator = np.random.default_rng([scenario.seed, 4, index])
-    torch.manual_seed(int(generator.integers(2**63)))
     is_attacker = index < scenario.attacker_count
     inputs, labels = task.get_shard(index)
     if is_attacker:

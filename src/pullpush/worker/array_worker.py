@@ -293,6 +293,7 @@ class ArrayWorker:
         self._min_local_steps = reply.membership.apply_to(self.config).min_local_steps
         self.algorithm = reply.manifest.get_algorithm(self.config)
         """The run's `[algorithm]` table, with the value of each "auto"."""
+        self.seed = reply.manifest.seed
         self._slicing = slicing = Slicing(reply.manifest)
         self.layout = slicing.layout
         self.layout.check_specs(specs)

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 import numpy as np
 import torch
@@ -11,7 +13,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.array_worker import Outcome, Round
 from pullpush.worker.round_arrays import RoundArrays
 from pullpush.worker.torch.batch_norm_control import BatchNormControl, Verdict
-from pullpush.worker.torch.batches import Batch
+from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.divergence import DivergenceMonitor
 from pullpush.worker.torch.drift_correction import DriftCorrection
 from pullpush.worker.torch.model_checks import check_ownership
@@ -42,10 +44,13 @@ class LocalRound:
         worker_index: int,
         schedule: Schedule,
         batch_norm: BatchNormControl,
+        data: DataOrder,
     ) -> None:
         self.round: Round | None = None
         """The round in progress; None before the first and after the run."""
         self.step_count = 0
+        self.batch_count = 0
+        """The batches of this round, with which a replay ends it at the same point."""
         self.has_begun = False
         self.has_trial_step = False
         """Whether the script took a step before the first round, as for timing or compiling."""
@@ -54,14 +59,13 @@ class LocalRound:
         self._arrays = arrays
         self._schedule = schedule
         self._batch_norm = batch_norm
+        self._data = data
         self._rollback = OptimizerRollback(optimizer)
         self._divergence = DivergenceMonitor(model, optimizer, arrays.start, worker_index)
         self._write_back_detector = WriteBackDetector(optimizer)
         self._correction: DriftCorrection
-        self._averaged_parameters: set[torch.Tensor] = set()
-        self._linear_weight: torch.Tensor | None = None
+        self._average_second_moments: Callable[[int], None]
         self._is_stepping = False
-        self._has_open_batch = False
         self._batch_step_count = 0
         self._hooks = [
             optimizer.register_step_pre_hook(self._begin_step),
@@ -72,6 +76,7 @@ class LocalRound:
         """Detaches from the model, the optimizer and the scheduler."""
         for hook in self._hooks:
             hook.remove()
+        self._data.close()
         self._schedule.close()
         self._batch_norm.close()
 
@@ -80,23 +85,26 @@ class LocalRound:
         is_first_round = not self.has_begun
         self.has_begun = True
         self.round = current
-        self._has_open_batch = False
+        self.batch_count = 0
         self._rollback.discard_round_start()
         if current is None:
             load_start(self._model, self._arrays)
+            self._data.close()
             self._batch_norm.close()
             return
+        self._data.begin_round(current.number)
         self._load_start()
         self._prepare_round(current)
         if is_first_round or self._batch_norm.may_undo_steps:
             self._rollback.save_round_start()
 
-    def iterate(self, batches: Iterator[Batch], is_round_over: Callable[[int], bool]) -> Iterator[Batch]:
+    def iterate(self, is_round_over: Callable[[int], bool]) -> Iterator[Any]:
         """Yields the round's remaining batches, until `is_round_over` accepts the step count."""
         assert self.round is not None
-        while not self._has_open_batch or self._review_batch(self.round, is_round_over):
-            self._has_open_batch = True
-            yield next(batches)
+        while self.batch_count == 0 or self._review_batch(self.round, is_round_over):
+            batch = self._data.get_next_batch()
+            self.batch_count += 1
+            yield batch
 
     def finish(self, min_local_steps: int, on_stored: Callable[[], None] | None = None) -> LocalWork:
         """Stores the local model in the flat arrays, and then calls `on_stored`."""
@@ -143,7 +151,7 @@ class LocalRound:
         if is_stepping and self.round and not getattr(optimizer, "found_inf", None):
             self._batch_norm.record_step()
             self._correction.apply_step()
-            average_second_moments(optimizer, self._averaged_parameters, self.step_count, self._linear_weight)
+            self._average_second_moments(self.step_count)
             self.step_count += 1
             self._batch_step_count += 1
             self._write_back_detector.record_weights()
@@ -188,7 +196,9 @@ class LocalRound:
         self.step_count = 0
 
     def _prepare_round(self, current: Round) -> None:
-        self._averaged_parameters = select_averaged_parameters(self._model, self._arrays.algorithm.second_moment)
-        self._linear_weight = find_linear_weight(self._model)
+        parameters = select_averaged_parameters(self._model, self._arrays.algorithm.second_moment)
+        self._average_second_moments = partial(
+            average_second_moments, self._optimizer, parameters, linear_weight=find_linear_weight(self._model)
+        )
         self._schedule.begin_round(current.schedule_round)
         self._batch_norm.begin_round(current)

@@ -1,7 +1,6 @@
 """The worker API for a PyTorch training loop."""
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing
 from functools import partial
 from os import PathLike
 from typing import Self
@@ -12,8 +11,9 @@ from torch import nn
 from pullpush.worker.array_worker import ArrayWorker, Round
 from pullpush.worker.environment import load_worker_config
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
-from pullpush.worker.torch.batches import Batch, repeat_batches
+from pullpush.worker.torch.batch_sources import Batch, Loader
 from pullpush.worker.torch.class_names import find_class_labels
+from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
@@ -25,6 +25,7 @@ from pullpush.worker.torch.schedule_checks import (
     check_scheduler,
     select_unit,
 )
+from pullpush.worker.torch.seeding import Seeds
 from pullpush.worker.torch.tensors import (
     convert_to_arrays,
     describe_tensors,
@@ -87,7 +88,10 @@ class Worker:
         self._initial_samples = sample_parameters(model)
         run = self.config.run
         schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
-        self._local_round = LocalRound(model, optimizer, self.array_worker, self.index, schedule, self._batch_norm)
+        self._data = DataOrder(Seeds(self.array_worker.seed, self.index), run)
+        self._local_round = LocalRound(
+            model, optimizer, self.array_worker, self.index, schedule, self._batch_norm, self._data
+        )
 
     @property
     def round(self) -> Round | None:
@@ -111,28 +115,35 @@ class Worker:
         self._local_round.close()
         self.array_worker.close()
 
-    def iterate(self, loader: Iterable[Batch]) -> Iterator[Batch]:
+    def iterate(
+        self, loader: Loader[Batch], *, batches_per_step: int = 1, allow_repeats: bool = False
+    ) -> Iterator[Batch]:
         """Yields batches until the run ends, restarting `loader` as needed, and synchronizes between batches.
 
         Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
+
+        Args:
+            loader: A map-style DataLoader, a sequence, a stream with `set_epoch`, torchdata's StatefulDataLoader, or a
+                function `create_batches(start_step)`. Anything else raises ConfigError, unless `allow_repeats`.
+            batches_per_step: The batches that the loop accumulates, from which a restarted worker finds its position.
+            allow_repeats: Accepts any iterable, although a restarted worker reads it from its beginning.
         """
         with record_loop():
+            self._data.select_loader(loader, batches_per_step=batches_per_step, allow_repeats=allow_repeats)
             if labels := find_class_labels(loader) if self._class_labels is None else self._class_labels:
                 self.array_worker.declare_classes(labels)
-            is_first_call = not self._local_round.has_begun
-            if is_first_call:
+            if not self._local_round.has_begun:
                 check_single_process(self._model)
                 if not self._local_round.has_trial_step and self.array_worker.verified_commit.round == 0:
                     check_initial_values(self._model, self._initial_samples)
                 self._begin_round()
-            past_step_count = 0
-            if self.round:
-                past_step_count = (self.round.number - 1) * self.config.run.local_steps + self.step_count
-            with closing(repeat_batches(loader, self.index, past_step_count, is_first_call=is_first_call)) as batches:
+            try:
                 while self.round:
-                    yield from self._local_round.iterate(batches, self._is_round_over)
+                    yield from self._local_round.iterate(self._is_round_over)
                     self._finish_round()
                     self._begin_round()
+            finally:
+                self._data.suspend()
 
     def _is_round_over(self, step_count: int) -> bool:
         return self.array_worker.is_round_over(step_count)

@@ -1,0 +1,240 @@
+"""Reads an epoch of each kind of loader from a given position. `select_source` refuses a loader that cannot do that."""
+
+import itertools
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+
+from pullpush.errors import ConfigError
+from pullpush.worker.torch.seeded_loader import BatchKey, SeededLoader
+from pullpush.worker.torch.seeding import Purpose, Seeds, list_own_generators
+
+Batch = TypeVar("Batch")
+_Item = TypeVar("_Item", covariant=True)
+
+
+class Indexable(Protocol[_Item]):
+    """A sequence of batches without `__iter__`."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, offset: int, /) -> _Item: ...
+
+
+Loader = Iterable[Batch] | Indexable[Batch] | Callable[[int], Iterable[Batch]]
+
+
+@dataclass
+class Cursor:
+    """The position of a worker's next batch."""
+
+    position: int
+    """The batches since the start of the run. A restarted worker counts a full round for each committed one."""
+    epoch: int = 0
+    offset: int = 0
+    """The batches since the start of `epoch`."""
+    epoch_shift: int = 0
+    """Added to `epoch`, once an indexed loader is ahead of the position at which a restart would continue."""
+
+    @property
+    def epoch_number(self) -> int:
+        """The argument of `set_epoch`, from which the epoch's seeds are derived."""
+        return self.epoch + self.epoch_shift
+
+
+class BatchSource(ABC):
+    """Before it yields a batch, a source has seeded the global generators from the cursor."""
+
+    is_indexed = False
+    """Whether it reaches any position without loading a batch."""
+
+    def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
+        self.loader = loader
+        self._seeds = seeds
+        self._batches_per_step = batches_per_step
+
+    @abstractmethod
+    def locate_position(self, position: int) -> tuple[int, int]:
+        """Returns the epoch and the offset at which a worker continues after `position` batches."""
+
+    @abstractmethod
+    def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
+        """Yields the rest of the cursor's epoch. The caller advances the cursor after each batch."""
+
+    def close(self) -> None:  # noqa: B027
+        """Stops the processes that the source keeps between epochs."""
+
+    def _begin_epoch(self, epoch_number: int) -> None:
+        components = _list_components(self.loader)
+        # A stream's own generator may divide the data among the workers, so it keeps the script's seed.
+        stream = getattr(self.loader, "dataset", self.loader)
+        generators = list_own_generators(component for component in components if component is not stream)
+        self._seeds.seed_own_generators(generators, Purpose.EPOCH, epoch_number, 0)
+        for component in components:
+            if _has_set_epoch(component):
+                self._seeds.seed_global_generators(Purpose.EPOCH, epoch_number, 0)
+                component.set_epoch(epoch_number)
+
+    def _seed_items(self, items: Iterable[Any], purpose: Purpose, epoch: int, first_offset: int = 0) -> Iterator[Any]:
+        """Seeds the global generators before each item is drawn."""
+        self._seeds.seed_global_generators(purpose, epoch, first_offset)
+        for offset, item in enumerate(items, first_offset + 1):
+            yield item
+            self._seeds.seed_global_generators(purpose, epoch, offset)
+
+
+class _SequenceSource(BatchSource):
+    is_indexed = True
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        return divmod(position, max(len(self.loader), 1))
+
+    def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
+        self._begin_epoch(cursor.epoch_number)
+        batches = (self.loader[offset] for offset in range(cursor.offset, len(self.loader)))
+        return self._seed_items(batches, Purpose.STEP, cursor.epoch_number, cursor.offset)
+
+
+class _MapStyleSource(BatchSource):
+    is_indexed = True
+
+    def __init__(self, loader: Any, seeds: Seeds, batches_per_step: int) -> None:
+        super().__init__(loader, seeds, batches_per_step)
+        self._sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
+        self._seeded_loader = SeededLoader(loader, seeds)
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        return _divide_position(position, self._sampler)
+
+    def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
+        keys = _skip_to_cursor(self._generate_keys, cursor)
+        self._seeds.seed_global_generators(Purpose.EPOCH, cursor.epoch_number, 1)  # The loader seeds its workers.
+        for batch in self._seeded_loader.load_batches(cursor.epoch_number, keys):
+            self._seeds.seed_global_generators(Purpose.STEP, cursor.epoch_number, cursor.offset)
+            yield batch
+
+    def close(self) -> None:
+        self._seeded_loader.close()
+
+    def _generate_keys(self, epoch: int) -> Iterator[BatchKey]:
+        self._begin_epoch(epoch)
+        batches = self._seed_items(self._sampler, Purpose.SAMPLER, epoch)
+        return (BatchKey(epoch, offset, indices) for offset, indices in enumerate(batches))
+
+
+class _StreamSource(BatchSource):
+    """A restart begins a new epoch, whose number is above that of any earlier one."""
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        return position // self._batches_per_step, 0
+
+    def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
+        return _skip_to_cursor(self._generate_batches, cursor)
+
+    def _generate_batches(self, epoch: int) -> Iterator[Any]:
+        self._begin_epoch(epoch)
+        if isinstance(self.loader, DataLoader) and _has_set_epoch(self.loader.dataset):
+            self.loader._iterator = None  # Persistent workers keep their copies of the dataset, so they must restart.
+        return self._seed_items(self.loader, Purpose.STEP, epoch)
+
+
+class _StatefulSource(_StreamSource):
+    """torchdata's StatefulDataLoader. The script may save its state, so the batches must come from the loader."""
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        is_shuffled = hasattr(self.loader.sampler, "generator") or getattr(self.loader.sampler, "shuffle", False)
+        if self.loader.next_iter_state is not None or is_shuffled:
+            return super().locate_position(position)
+        if isinstance(self.loader.dataset, IterableDataset):
+            return super().locate_position(position) if _has_set_epoch(self.loader.dataset) else (0, position)
+        return _divide_position(position, self.loader)
+
+
+class _FunctionSource(BatchSource):
+    """All calls of `create_batches` form one epoch, so that the cursor does not depend on where they end."""
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        return 0, position
+
+    def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
+        while True:
+            position = cursor.position
+            start_step, skipped_count = divmod(position, self._batches_per_step)
+            self._seeds.seed_global_generators(Purpose.EPOCH, 0, start_step)
+            batches = self._seed_items(self.loader(start_step), Purpose.STEP, 0, position - skipped_count)
+            yield from itertools.islice(batches, skipped_count, None)
+            if cursor.position == position:
+                raise ConfigError(
+                    f"create_batches({start_step}) gave no batch for worker {self._seeds.worker_index}; it must "
+                    "give batches for any start_step, for instance by taking it modulo the length of the data"
+                )
+
+
+def select_source(loader: Loader[Any], seeds: Seeds, batches_per_step: int, *, allow_repeats: bool) -> BatchSource:
+    """Raises ConfigError for a loader whose batches a restarted worker would repeat, unless `allow_repeats`."""
+    source_class: type[BatchSource]
+    is_data_loader = isinstance(loader, DataLoader)
+    dataset = loader.dataset if isinstance(loader, DataLoader) else None
+    if getattr(type(loader), "__iter__", None) is DataLoader.__iter__ and not isinstance(dataset, IterableDataset):
+        source_class = _MapStyleSource
+    elif is_data_loader and hasattr(loader, "next_iter_state"):
+        source_class = _StatefulSource
+    elif isinstance(loader, Sequence | torch.Tensor | np.ndarray) or _is_indexable_only(loader):
+        source_class = _SequenceSource
+    elif not isinstance(loader, Iterable):
+        if not callable(loader):
+            raise ConfigError(f"iterate() takes a loader or a function create_batches(start_step), not {loader!r:.80}")
+        source_class = _FunctionSource
+    elif allow_repeats or _has_set_epoch(loader) or _has_set_epoch(dataset):
+        source_class = _StreamSource
+    else:
+        name = type(loader).__name__ + (f" of {type(dataset).__name__}" if is_data_loader else "")
+        raise ConfigError(
+            f"iterate() cannot position its loader ({name}), so a restarted worker would repeat its first batches. "
+            "Pass a map-style DataLoader or a list without any wrapper, a stream whose set_epoch(epoch) changes its "
+            "order, or a function create_batches(start_step) that returns the batches from that step on. If repeats "
+            "are impossible or harmless, as with a queue, pass allow_repeats=True"
+        )
+    return source_class(loader, seeds, batches_per_step)
+
+
+def _is_indexable_only(loader: object) -> bool:
+    return not isinstance(loader, Iterable) and hasattr(loader, "__getitem__") and hasattr(loader, "__len__")
+
+
+def _has_set_epoch(component: object) -> bool:
+    return callable(getattr(component, "set_epoch", None))
+
+
+def _list_components(loader: object) -> list[Any]:
+    """Returns the loader, its dataset and its samplers. A sampler can wrap another."""
+    components = [loader, getattr(loader, "dataset", None), getattr(loader, "batch_sampler", None)]
+    for component in components:
+        sampler = getattr(component, "sampler", None)
+        if id(sampler) not in map(id, components):
+            components.append(sampler)
+    return components
+
+
+def _divide_position(position: int, batches: Any) -> tuple[int, int]:
+    """Without a length, `_skip_to_cursor` finds the epoch."""
+    try:
+        return divmod(position, max(len(batches), 1))
+    except (TypeError, NotImplementedError):
+        return 0, position
+
+
+def _skip_to_cursor(open_epoch: Callable[[int], Iterator[Any]], cursor: Cursor) -> Iterator[Any]:
+    """Returns the rest of the cursor's epoch. Moves a cursor whose offset is beyond the end to a later epoch."""
+    while True:
+        items = open_epoch(cursor.epoch_number)
+        length = sum(1 for _ in itertools.islice(items, cursor.offset))
+        if length in (0, cursor.offset):
+            return items
+        cursor.epoch += cursor.offset // length
+        cursor.offset %= length

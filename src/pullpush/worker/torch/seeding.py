@@ -1,0 +1,66 @@
+"""Seeds the generators of torch, NumPy and Python from a position in a worker's data."""
+
+import random
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+import torch
+from blake3 import blake3
+
+_GENERATOR_CLASSES = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
+
+
+class Purpose(IntEnum):
+    """What draws the random numbers. Each purpose has its own seeds."""
+
+    EPOCH = 0
+    SAMPLER = 1
+    AUGMENTATION = 2
+    STEP = 3
+    ROUND = 4
+
+
+@dataclass(frozen=True)
+class Seeds:
+    """The seeds of one worker in one run."""
+
+    run_seed: int
+    worker_index: int
+
+    def derive_seeds(self, purpose: Purpose, epoch: int, offset: int, count: int) -> tuple[int, ...]:
+        """Returns `count` independent 32-bit seeds."""
+        key = struct.pack("<5q", self.run_seed, self.worker_index, purpose, epoch, offset)
+        return struct.unpack(f"<{count}I", blake3(key).digest(4 * count))
+
+    def seed_global_generators(self, purpose: Purpose, epoch: int, offset: int) -> None:
+        """Each library gets another seed, since all three use the Mersenne Twister."""
+        torch_seed, numpy_seed, python_seed = self.derive_seeds(purpose, epoch, offset, 3)
+        # `torch.manual_seed` formats a stack trace for each kind of device that is not in use.
+        torch.default_generator.manual_seed(torch_seed)
+        if torch.cuda.is_initialized():
+            torch.cuda.manual_seed_all(torch_seed)
+        np.random.seed(numpy_seed)
+        random.seed(python_seed)
+
+    def seed_own_generators(self, generators: list[Any], purpose: Purpose, epoch: int, offset: int) -> None:
+        """Takes a result of `list_own_generators`."""
+        if not generators:
+            return
+        seeds = self.derive_seeds(purpose, epoch, offset, 3 + len(generators))[3:]
+        for generator, seed in zip(generators, seeds, strict=True):
+            if isinstance(generator, torch.Generator):
+                generator.manual_seed(seed)
+            elif isinstance(generator, np.random.Generator):
+                generator.bit_generator.state = type(generator.bit_generator)(seed).state
+            else:
+                generator.seed(seed)
+
+
+def list_own_generators(owners: Iterable[object]) -> list[Any]:
+    """Returns the generators among the attributes of `owners`."""
+    values = (value for owner in owners for value in getattr(owner, "__dict__", {}).values())
+    return [value for value in values if type(value) in _GENERATOR_CLASSES]
