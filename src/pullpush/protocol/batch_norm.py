@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import Meta, Struct, structs
 from numpy.typing import NDArray
 
+from pullpush.config import Config
 from pullpush.protocol.layout import MAX_TENSOR_COUNT, TensorSpec, remove_compile_prefixes
 
 SAMPLED_CHANNEL_COUNT = 32
@@ -106,6 +107,14 @@ def list_layers(specs: Iterable[TensorSpec]) -> list[Layer]:
         ]
         layers.append(Layer(prefix.removesuffix("."), mean, variance, (own[0], own[1]) if len(own) == 2 else None))
     return layers
+
+
+def create_first_state(config: Config, specs: Iterable[TensorSpec]) -> BatchNormState | None:
+    """Returns the state of round 0, or None if no layer trains on the fleet's statistics."""
+    layer_count = len(list_layers(specs))
+    if config.algorithm.batch_norm != "fleet" or not layer_count:
+        return None
+    return BatchNormState(start=config.run.batch_norm_start, unmeasured_layers=tuple(range(layer_count)))
 
 
 def pack_mask(mask: NDArray[np.bool_]) -> bytes:

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
+from pullpush.protocol.batch_norm import BatchNormReport, StatisticsPlan
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import FileVersion, Membership
@@ -116,6 +117,7 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     """Equal on workers with the same learning-rate schedule; empty if it is not to be compared."""
     clipped_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The steps of this round whose gradient the worker clipped as an outlier."""
+    batch_norm: BatchNormReport | None = None
 
     @property
     def loop_seconds(self) -> float:
@@ -192,6 +194,8 @@ class ReducePlan(Struct, frozen=True, kw_only=True):
     """The held contributions to use, in summation order."""
     weights: bytes
     """float32 [token, tensor of the slice]; empty for a channel."""
+    statistics: StatisticsPlan | None = None
+    """Present for a channel, if the model has BatchNorm layers."""
 
 
 class PrepareRequest(Struct, frozen=True, kw_only=True):

@@ -7,16 +7,18 @@ import msgspec
 from msgspec import Struct
 
 from pullpush.algorithm.defaults import resolve_settings
-from pullpush.algorithm.outer.interface import OuterCoefficients
+from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings, ResolvedSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
+from pullpush.protocol.batch_norm import BatchNormState
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 has calibration rounds, which a reader of version 1 would take for outer steps."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -115,6 +117,10 @@ class Commit(Struct, frozen=True, kw_only=True):
     next_local_steps: int | None = None
     """The steps of the next round, if `finish_by` leaves no time for `run.local_steps`."""
     is_final: bool = False
+    rebased_layers: RebasedLayers | None = None
+    """Present in a calibration round, which makes no outer step."""
+    batch_norm: BatchNormState | None = None
+    """None if no layer trains on the fleet's statistics. Releases up to 0.2.3 stored none."""
 
     @property
     def id(self) -> AttemptId:
@@ -124,7 +130,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def outer_coefficients(self) -> OuterCoefficients:
         """The coefficients of the round's outer step."""
-        return OuterCoefficients(self.outer_rate, self.outer_momentum)
+        return OuterCoefficients(self.outer_rate, self.outer_momentum, self.rebased_layers)
 
 
 class SealedContribution(Struct, frozen=True, array_like=True):

@@ -17,6 +17,7 @@ from pullpush.concurrency import wait_for_future
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.batch_norm import create_first_state
 from pullpush.protocol.channels import CHANNELS
 from pullpush.protocol.membership import FileVersion, Membership
 from pullpush.protocol.records import (
@@ -224,7 +225,13 @@ def _create_first_record(config: Config, membership: Membership, epoch: int, gen
         outer_optimizer=get_default_optimizer_kind(),
         channels=tuple(CHANNELS),
     )
-    commit = Commit(round=0, attempt=create_attempt_id(epoch), parent_hash="", model_hash=compute_model_hash(tensors))
+    commit = Commit(
+        round=0,
+        attempt=create_attempt_id(epoch),
+        parent_hash="",
+        model_hash=compute_model_hash(tensors),
+        batch_norm=create_first_state(config, layout.specs),
+    )
     record = Record(
         commit=commit,
         config_hash=compute_config_hash(config),
