@@ -46,10 +46,12 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def check_config(self, config: Config) -> None:
         """Raises ConfigError if the cluster file changes a setting that the run has fixed."""
-        for field, value in get_fixed_settings(config).items():
-            if value != AUTO and self.settings.get(field, value) != value:
+        stored = self.settings | {"run.seed": self.seed}
+        seed = AUTO if config.run.seed is None else config.run.seed
+        for field, value in (get_fixed_settings(config) | {"run.seed": seed}).items():
+            if value != AUTO and stored.get(field, value) != value:
                 raise ConfigError(
-                    f"{config.path}: {field} = {value!r}, but the run started with {self.settings[field]!r}; "
+                    f"{config.path}: {field} = {value!r}, but the run started with {stored[field]!r}; "
                     "restore that value, or start a new run in another directory"
                 )
 

@@ -74,7 +74,13 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
     finish_by = _parse_finish_by(options)
     return LocalCluster.create(
         options.directory,
-        RunSettings(rounds=rounds, local_steps=options.local_steps, quorum=options.quorum, finish_by=finish_by),
+        RunSettings(
+            rounds=rounds,
+            local_steps=options.local_steps,
+            quorum=options.quorum,
+            finish_by=finish_by,
+            seed=options.seed or None,
+        ),
         worker_count=options.worker_count,
         site_count=options.site_count,
         algorithm=AlgorithmSettings(rule=options.rule),

@@ -224,6 +224,7 @@ def _create_first_record(config: Config, membership: Membership, epoch: int, gen
         settings=resolve_fixed_settings(config),
         outer_optimizer=get_default_optimizer_kind(),
         channels=tuple(CHANNELS),
+        seed=config.run.seed or 0,
     )
     commit = Commit(
         round=0,
