@@ -4,16 +4,26 @@
 #SBATCH --exclusive
 #SBATCH --time=08:00:00
 #
-# Usage: sbatch train.sbatch RUN_DIRECTORY python train.py
+# Usage: sbatch train.sbatch [--resume] RUN_DIRECTORY python train.py
 #
 # The first three nodes are servers and the others workers. RUN_DIRECTORY must be on a shared file system, and receives
 # the committed rounds and model.safetensors, but no key. Keys stay under LOCAL_DIRECTORY (by default /var/tmp), which must
 # be on each node's own disk: the signing keys on the first node, and on every node its own bundle.
-# The job's exit code is that of `pullpush wait`, of an earlier command that fails (1 for `check`), or 143 if all workers
-# keep failing. To resume a run, submit it again with the same --nodelist; if its deadline has passed, first set a
-# later finish_by in its cluster file.
+# The job's exit code is that of `pullpush wait`, of an earlier command that fails (1 for `check`), 10 if a script fails
+# after the final model, or 143 if all workers keep failing.
+#
+# To resume a run, submit it again with the same --nodelist; if its deadline has passed, first set a later finish_by in
+# its cluster file. The script must give the same initial model as before, unless you pass --resume or Slurm has
+# requeued the job.
 set -euo pipefail
 
+resume_option=
+if [[ $1 == --resume ]]; then
+    resume_option=--resume
+    shift
+elif ((${SLURM_RESTART_COUNT:-0} > 0)); then
+    resume_option=--resume
+fi
 directory=$(realpath -m "$1")
 shift
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
@@ -41,7 +51,7 @@ if [[ -e $directory/cluster.toml ]]; then
         exit 2
     fi
     echo "Resuming with the settings in $directory/cluster.toml, not those in this script" >&2
-    pullpush init "$directory/cluster.toml" -- "$@"
+    pullpush init "$directory/cluster.toml" $resume_option -- "$@"
 else
     pullpush init "$directory/cluster.toml" --rounds 600 --finish-by 7h45m \
         --servers "main=${servers[*]}" --workers "main=${workers[*]}" -- "$@"
@@ -55,16 +65,21 @@ run_on_node() {
         "${srun[@]}" pullpush "$2" "$bundle/cluster.toml" "${@:3}"
 }
 
-# Fails if the workers of every node have failed.
+# Ends `pullpush wait` if the workers of every node have failed. Returns 10 if a script failed after the final model.
 run_workers() {
-    local pids=() exit_code=1
+    local pids=() has_survivor=false exit_code=0
     for node in "${workers[@]}"; do
         run_on_node "$node" workers -- "$@" &
         pids+=($!)
     done
     for pid in "${pids[@]}"; do
-        wait "$pid" && exit_code=0
+        wait "$pid" && node_code=0 || node_code=$?
+        case $node_code in
+        0) has_survivor=true ;;
+        10) has_survivor=true exit_code=10 ;;
+        esac
     done
+    $has_survivor || kill "$wait_pid"
     return "$exit_code"
 }
 
@@ -76,7 +91,7 @@ pullpush check "$directory/cluster.toml" --wait-seconds 300
 
 pullpush wait "$directory/cluster.toml" &
 wait_pid=$!
-{ run_workers "$@" || kill "$wait_pid"; } &
+run_workers "$@" &
 workers_pid=$!
 wait "$wait_pid"
 wait "$workers_pid" # Slurm ends the servers with the job.

@@ -20,7 +20,7 @@ STATUS_FILE_VARIABLE = "PULLPUSH_STATUS_FILE"
 TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
 """Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""
 HEARTBEAT_SECONDS = 0.5
-_FILE_SIZE = 16384
+STATUS_FILE_SIZE = 16384
 _MAX_MESSAGE_LENGTH = 2500
 """JSON needs up to six bytes for a character."""
 
@@ -36,6 +36,8 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     pid: int | None = None
     """The process that has constructed the Worker."""
     phase: Phase = "starting"
+    has_stepped: bool = False
+    """Whether start-up is over, which includes the first batch and any compilation."""
     has_contributed: bool = False
     has_final_model: bool = False
     config_error: str | None = None
@@ -46,15 +48,16 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     @classmethod
     def read(cls, file: BinaryIO) -> "WorkerStatus":
         """Raises OSError, or ValueError if a write was in progress."""
-        return msgspec.json.decode(os.pread(file.fileno(), _FILE_SIZE, 0), type=cls)
+        return msgspec.json.decode(os.pread(file.fileno(), STATUS_FILE_SIZE, 0), type=cls)
 
     def encode(self) -> bytes:
         """Returns the content of the file, whose size is constant."""
-        return msgspec.json.encode(self).ljust(_FILE_SIZE)
+        return msgspec.json.encode(self).ljust(STATUS_FILE_SIZE)
 
 
 _recorded_error: ConfigError | None = None
 _is_waiting = False
+_has_stepped = False
 _heartbeat_at = 0.0
 
 
@@ -101,8 +104,16 @@ def record_loop() -> Iterator[None]:
         _update_status(only_from="training", phase="idle")
 
 
-def record_progress() -> None:
-    """Sends a heartbeat, at most once in HEARTBEAT_SECONDS."""
+def record_progress(step_count: int) -> None:
+    """Records that the loop is running, and has taken `step_count` steps in this round."""
+    global _has_stepped
+    if step_count and not _has_stepped:
+        _has_stepped = True
+        _update_status(has_stepped=True)
+    _send_heartbeat()
+
+
+def _send_heartbeat() -> None:
     global _heartbeat_at
     if (now := time.monotonic()) >= _heartbeat_at + HEARTBEAT_SECONDS:
         _heartbeat_at = now
@@ -114,7 +125,7 @@ def record_progress() -> None:
 def record_liveness() -> None:
     """Sends a heartbeat if the script waits for the servers. The worker's network thread calls it periodically."""
     if _is_waiting:
-        record_progress()
+        _send_heartbeat()
 
 
 def record_contribution() -> None:
@@ -122,7 +133,7 @@ def record_contribution() -> None:
 
     A later crash is then no crash loop, and its cause is not a ConfigError from before, which the script has handled.
     """
-    _update_status(has_contributed=True, config_error=None)
+    _update_status(has_stepped=True, has_contributed=True, config_error=None)
 
 
 def record_final_model() -> None:

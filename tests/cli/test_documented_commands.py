@@ -87,6 +87,21 @@ def test_slurm_example_gives_up_its_nodes_if_every_worker_keeps_failing(tmp_path
     assert "the data set is missing" in (tmp_path / "script.log").read_text()
 
 
+def test_slurm_example_exports_the_model_and_reports_failed_post_processing(tmp_path):
+    script = (ROOT / "examples/deploy/train.sbatch").read_text()
+    run_script(tmp_path, script, "run", "sh", "-c", "python && false", expected_code=10)
+    assert (tmp_path / "run" / "model.safetensors").exists()
+
+
+def test_batch_script_resumes_with_another_model_only_on_request_or_after_a_requeue(tmp_path):
+    script = (ROOT / "examples/deploy/train.sbatch").read_text().partition("run_on_node()")[0]
+    command = [SCRIPT[0], "-c", "import numpy, pullpush; pullpush.ArrayWorker({'weight': numpy.random.rand(9)})"]
+    run_script(tmp_path, script, "--resume", "night", *command)
+    run_script(tmp_path, script, "night", *command, expected_code=2)
+    run_script(tmp_path, script, "--resume", "night", *command)
+    run_script(tmp_path, f"SLURM_RESTART_COUNT=1\n{script}", "night", *command)
+
+
 def test_batch_script_resumes_with_an_edited_cluster_file_but_not_on_other_nodes(tmp_path):
     """HANG-135. The script runs up to the start of its servers."""
     script = (ROOT / "examples/deploy/train.sbatch").read_text().partition("run_on_node()")[0]

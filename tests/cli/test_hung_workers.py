@@ -27,15 +27,18 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(3, "f")}) as worker:
 """
 STOP_WHILE_WAITING = "worker._upload_until_commit = lambda _: os.kill(os.getpid(), signal.SIGSTOP)"
 SLOW_SCRIPT = """
-import os, pathlib, time, numpy, pullpush
+import os, time, numpy, pullpush
 with open("starts", "a") as file:
     file.write("start\\n")
 with pullpush.ArrayWorker({"weight": numpy.zeros(3, "f")}) as worker:
-    pathlib.Path("joined").touch()
-    time.sleep(6)
     while current := worker.begin_round():
-        for _ in range(60):
-            worker.is_round_over(0)
+        worker.is_round_over(0)
+        time.sleep(6)
+        for step_count in range(1, 60):
+            worker.is_round_over(step_count)
+            time.sleep(0.1)
+        while not os.path.exists("stopped"):
+            worker.is_round_over(step_count)
             time.sleep(0.1)
         worker.finish_round(current.local_steps, 1.0)
     time.sleep(6)
@@ -60,17 +63,19 @@ def test_outage_start_up_long_round_and_post_processing_are_no_hang(tmp_path, mo
     monkeypatch.chdir(tmp_path)
     tensors = {"weight": np.zeros(3, np.float32)}
     with ThreadPoolExecutor() as executor, start_array_cluster(tmp_path, tensors, RunSettings(rounds=1)) as cluster:
-        cluster.stop()
         command = [sys.executable, "-c", SLOW_SCRIPT]
-        result = executor.submit(
-            run_workers, cluster.config, "127.0.0.1", command, ScriptPolicy(step_timeout_seconds=4)
-        )
+        policy = ScriptPolicy(step_timeout_seconds=4)
+        result = executor.submit(run_workers, cluster.config, "127.0.0.1", command, policy)
         try:
             status_path = tmp_path / "data" / "worker-0.status"
-            wait_until(lambda: status_path.exists() and '"waiting"' in status_path.read_text())
+            wait_until(lambda: status_path.exists() and '"has_stepped":true' in status_path.read_text())
+            cluster.stop()
+            (tmp_path / "stopped").touch()
+            wait_until(lambda: '"waiting"' in status_path.read_text())
             waiting_at = status_path.stat().st_mtime
             wait_until(lambda: status_path.stat().st_mtime > waiting_at + 6)
         finally:
+            (tmp_path / "stopped").touch()
             cluster.start()
         result.result()
     assert (tmp_path / "starts").read_text() == "start\n"
@@ -99,7 +104,7 @@ def list_kill_times(monkeypatch, status, *, timeout_seconds=None, pause_seconds=
 
 
 def test_default_timeout_doubles_and_allows_for_the_declared_pauses(monkeypatch):
-    status = WorkerStatus(pid=1, phase="training")
+    status = WorkerStatus(pid=1, phase="training", has_stepped=True)
     assert list_kill_times(monkeypatch, status) == pytest.approx([1800, 5400], abs=5)
     assert list_kill_times(monkeypatch, status, pause_seconds=3000) == pytest.approx([4800], abs=5)
     assert list_kill_times(monkeypatch, status, timeout_seconds=2500) == pytest.approx([2500, 5000], abs=5)
@@ -107,7 +112,10 @@ def test_default_timeout_doubles_and_allows_for_the_declared_pauses(monkeypatch)
 
 def test_time_in_which_the_launcher_was_suspended_does_not_count(monkeypatch):
     assert (
-        list_kill_times(monkeypatch, WorkerStatus(pid=1, phase="training"), timeout_seconds=60, gap_seconds=1000) == []
+        list_kill_times(
+            monkeypatch, WorkerStatus(pid=1, phase="training", has_stepped=True), timeout_seconds=60, gap_seconds=1000
+        )
+        == []
     )
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 import pullpush
 from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings
-from pullpush.errors import CrashLoopError, OverdueError
+from pullpush.errors import CrashLoopError, OverdueError, PostProcessingError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
 from pullpush.launcher.local.launch_record import LaunchRecord
@@ -133,7 +133,8 @@ def test_workers_survive_crashes_between_contributions_and_need_no_data_disk(tmp
     run = RunSettings(rounds=round_count, local_steps=1)
     with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, run) as cluster:
         document = replace(cluster.config.document, run=replace(run, data_directory=data_directory))
-        run_workers(Config(document, cluster.config.path), LOOPBACK, [sys.executable, "-c", CRASHING_WORKER])
+        with pytest.raises(PostProcessingError):  # The last crash follows the final model.
+            run_workers(Config(document, cluster.config.path), LOOPBACK, [sys.executable, "-c", CRASHING_WORKER])
         assert len(list(tmp_path.glob(f"data/*/rounds/{round_count:08}.record"))) >= 2
 
 

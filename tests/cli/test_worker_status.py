@@ -8,6 +8,7 @@ import pytest
 from pullpush import ConfigError
 from pullpush.launcher import status_file
 from pullpush.launcher.processes import ManagedProcess
+from tests.cli.commands import run_pullpush
 
 PRELUDE = """
 import contextlib, multiprocessing, os, sys
@@ -91,3 +92,31 @@ def test_start_on_a_full_disk_has_no_status_and_not_that_of_an_earlier_start(pro
     monkeypatch.setattr(status_file, "write_atomically", fail_write)
     assert run_script(process, "raise_error()") is None
     assert process.read_status() is None and process.get_exit_code() == 1
+
+
+@pytest.mark.parametrize("rotation", ["os.unlink(path)", "os.truncate(path, 0)"])
+def test_status_that_the_worker_can_no_longer_update_is_unknown(process, rotation):
+    process.command = [sys.executable, "-c", f"import os; path = os.environ['PULLPUSH_STATUS_FILE']; {rotation}"]
+    process.start()
+    assert process.wait() == 0 and process.read_status() is None
+    process.kill()
+
+
+@pytest.mark.parametrize("origin", ["constructor", "loop", "hook"])
+def test_config_error_of_the_pytorch_worker_is_reported_although_hydra_catches_it(tmp_path, origin):
+    script = """
+import sys, torch, pullpush
+model = torch.nn.Linear(2, 1)
+optimizer = torch.optim.SGD((torch.nn.Linear(2, 1) if sys.argv[1] == "constructor" else model).parameters(), lr=0.1)
+try:
+    worker = pullpush.Worker(model, optimizer)
+    for inputs in worker.iterate([] if sys.argv[1] == "loop" else [torch.ones(2, 2)]):
+        with worker:
+            raise pullpush.ConfigError("from a hook")
+except Exception:
+    sys.exit(1)
+"""
+    options = ["--workers", 1, "--rounds", 1, "--no-etcd", "--output-directory", tmp_path]
+    assert (
+        "ConfigError: " in run_pullpush("run", *options, sys.executable, "-c", script, origin, expected_code=2).stderr
+    )

@@ -68,7 +68,7 @@ class ScriptMonitor:
             # The default doubles, so that a script whose pauses are longer still is not killed in each of them.
             default_seconds = DEFAULT_STEP_TIMEOUT_SECONDS * 2**watch.hang_count + (pause_seconds or 0)
             timeout_seconds = self._policy.step_timeout_seconds or default_seconds
-            if status.phase == "starting":  # An explicit timeout is sized for steps, and not for loading data.
+            if not status.has_stepped:  # An explicit timeout is sized for steps, and not for start-up.
                 timeout_seconds = max(timeout_seconds, default_seconds)
             if watch.silent_seconds > timeout_seconds + HEARTBEAT_SECONDS:
                 self._report(

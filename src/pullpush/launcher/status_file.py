@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from pullpush.files import write_atomically
-from pullpush.worker_status import WorkerStatus
+from pullpush.worker_status import STATUS_FILE_SIZE, WorkerStatus
 
 
 class StatusFile:
@@ -32,10 +32,12 @@ class StatusFile:
     def read_status(self) -> WorkerStatus | None:
         """Returns the status of the latest start, or None if it has no file."""
         if self._token:
+            is_intact = False
             with contextlib.suppress(OSError), self.path.open("rb") as file:
+                is_intact = os.fstat(file.fileno()).st_size == STATUS_FILE_SIZE
                 self._load_status(file)
-            if not os.path.exists(self.path) and self._status and not self._status.has_final_model:
-                self._status = None  # The worker can no longer update it.
+            if not is_intact and self._status and not self._status.has_final_model:
+                self._status = None  # The worker cannot update a file that a log rotation has removed or truncated.
         return self._status
 
     def read_heartbeat(self) -> int | None:

@@ -199,7 +199,7 @@ class ArrayWorker:
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether to stop after `step_count` steps: at H, or in time to deliver by the deadline."""
-        record_progress()
+        record_progress(step_count)
         self._pauses.record_steps(step_count, time.monotonic())
         if step_count >= self._local_steps or self._is_superseded():
             return True

@@ -1,5 +1,6 @@
 """What `pullpush workers` does about its scripts, given their status and the leader's answers."""
 
+import time
 from collections.abc import Mapping
 
 from pullpush.errors import OverdueError, PostProcessingError, UnavailableError, WorkerConfigError
@@ -7,6 +8,7 @@ from pullpush.launcher.deploy.leader_probe import CoordinatorLink, OverdueMonito
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
 from pullpush.logs import log_event
+from pullpush.worker_status import HEARTBEAT_SECONDS
 
 
 class WorkerWatch:
@@ -18,10 +20,13 @@ class WorkerWatch:
         self._scripts = ScriptMonitor(list(processes.values()), policy, log_event)
         self._overdue_monitor = OverdueMonitor(link.config.path, list(processes))
         self._config_errors: list[WorkerConfigError] = []
+        self._polled_at = time.monotonic()
 
     def should_restart(self, name: str) -> bool:
         """Returns whether the run needs a script that has failed. Raises RunFailedError if the run has failed."""
         [(index, process)] = [item for item in self._processes.items() if item[1].name == name]
+        if (status := process.read_status()) and status.has_final_model and self._is_run_finished():
+            return False
         try:
             process.check_config_error()
         except WorkerConfigError as error:
@@ -33,6 +38,9 @@ class WorkerWatch:
 
     def poll(self) -> None:
         """Ends the scripts that hang or can no longer finish. Raises an error once the launcher must give up."""
+        if time.monotonic() < self._polled_at + HEARTBEAT_SECONDS:  # A host may have a thousand status files.
+            return
+        self._polled_at = time.monotonic()
         is_run_finished = self._is_run_finished()
         self._scripts.kill_hung_scripts(self._link.config.run.pause_seconds, is_run_finished=is_run_finished)
         if is_run_finished:
