@@ -7,9 +7,9 @@ from pullpush.protocol.channels.buffers import BufferChannel
 from pullpush.protocol.layout import Layout, TensorSpec
 
 
-def aggregate_buffer(rows):
-    buffer_spec = TensorSpec("buffer", rows.dtype.name, rows.shape[1:], "buffer")
-    channel = BufferChannel(Layout([TensorSpec("weight", "float32", (1,)), buffer_spec]))
+def aggregate_buffer(rows, names=("buffer",)):
+    specs = [TensorSpec(name, rows.dtype.name, (rows.shape[1] // len(names),), "buffer") for name in names]
+    channel = BufferChannel(Layout([TensorSpec("weight", "float32", (1,)), *specs]))
     segment = slice(0, rows[0].nbytes)
     summary = channel.summarize_rows(rows.view(np.uint8), segment, len(rows), 1)
     return channel.combine_rows(summary, segment).view(rows.dtype)
@@ -38,12 +38,14 @@ def test_buffer_on_which_a_majority_agrees_is_exact(dtype):
 
 
 @pytest.mark.parametrize("dtype", [np.float64, np.float32, np.float16, ml_dtypes.bfloat16])
-def test_even_number_of_workers_commits_the_midpoint_and_keeps_equal_values_exact(dtype):
+def test_even_number_of_workers_commits_the_midpoint_of_statistics_and_keeps_equal_values_exact(dtype):
     """WRONG-77"""
     limits = ml_dtypes.finfo(dtype)
-    equal_values = [limits.max, limits.smallest_subnormal, -0.0, 1.1]
+    equal_values = [limits.max, limits.smallest_subnormal, -0.0, 1.1, 0, 0]
     rows = np.array([[1, -limits.max, *equal_values], [2, limits.max, *equal_values]], dtype)
-    assert aggregate_buffer(rows).tobytes() == np.array([1.5, 0, *equal_values], dtype).tobytes()
+    statistics = aggregate_buffer(rows, ("running_mean", "running_var"))
+    assert statistics.tobytes() == np.array([1.5, 0, *equal_values], dtype).tobytes()
+    assert aggregate_buffer(rows).tobytes() == rows[0].tobytes()  # So a mask never commits as 0.5.
 
 
 def test_large_integer_buffer_is_not_rounded():

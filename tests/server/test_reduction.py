@@ -1,7 +1,5 @@
 """The two-stage reduction against the same arithmetic done in one place."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
@@ -12,11 +10,15 @@ from pullpush.protocol.messages import ReducePlan
 from pullpush.server.aggregator.reduction import create_reduction
 from tests.server.builders import SPECS, create_config, create_slicing
 
+STATISTICS_NAMES = "running_mean", "running_var"
 LARGE_SPECS = (TensorSpec("large", "float32", (300_000,)), TensorSpec("small", "float32", (10,)))
-LARGE_BUFFER_SPECS = (*SPECS, TensorSpec("table", "float32", (10_000,), "buffer"))
+LARGE_BUFFER_SPECS = (
+    *SPECS,
+    *(TensorSpec(name, "float32", (5_000,), "buffer") for name in ("table", *STATISTICS_NAMES)),
+)
 
 
-def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
+def reduce_over_sites(config, slicing, index, payloads, weights, source_count, statistics=None):
     sources = [f"source-{number}" for number in range(source_count)]
     reductions = []
     for rows in np.array_split(np.arange(len(payloads)), source_count):
@@ -26,6 +28,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count):
             contributor_count=len(payloads),
             byzantine_count=config.byzantine_count,
             weights=weights[rows].tobytes(),
+            statistics=statistics and statistics.select_rows(rows),
             **fields,
         )
         reductions.append(create_reduction(config.algorithm, slicing, plan, [payloads[row] for row in rows]))
@@ -89,7 +92,7 @@ def test_buffers_get_a_value_near_the_median_with_attackers_in_one_site(worker_c
     middle = (worker_count - 1) // 2
     for spec, values in columns.items():
         actual = layout.get_view(spec, result).reshape(-1)
-        if spec.dtype == "int64":
+        if "running" not in spec.name:
             assert (values[middle - rank_tolerance : middle + rank_tolerance + 1] == actual).any(axis=0).all()
         else:
             midpoints = (values[:-1] + values[1:]) / 2 if worker_count % 2 == 0 else values
@@ -113,43 +116,10 @@ def test_aggregator_without_contributions_has_an_empty_site_sum(rule):
         assert reduction.site_sum_size == sum(len(reduction.sum_segment("own", number)) for number in numbers) == 0
 
 
-@pytest.mark.parametrize(
-    ("worker_count", "holder_count", "is_committed"),
-    [
-        (3, 1, True),
-        (20, 4, False),
-        (20, 5, True),
-        (256, 50, False),
-        (256, 100, True),
-        pytest.param(
-            20, 4, True, marks=pytest.mark.xfail(strict=True, reason="WRONG-105: at most 2f workers call the layer")
-        ),
-    ],
-)
-def test_unused_batch_norm_layer_gets_the_statistics_of_more_than_2f_workers(worker_count, holder_count, is_committed):
-    """WRONG-105"""
-    majority_values = {"new.running_mean": 0, "new.running_var": 1, "old.running_mean": 0.5, "counter": 0}
-    specs = [TensorSpec(name, "float32", (3000,), "buffer") for name in majority_values]
-    slicing = create_slicing((*SPECS, *specs))
-    byzantine_count = worker_count // 10
-    payloads = np.zeros((worker_count, slicing.layout.buffer_size), np.uint8)
-    for index, payload in enumerate(payloads):
-        holder_value = 1e9 if index < byzantine_count else 7
-        for spec in specs:
-            slicing.layout.get_view(spec, payload)[:] = (
-                holder_value if index < holder_count else majority_values[spec.name]
-            )
-    config = SimpleNamespace(algorithm=AlgorithmSettings(), byzantine_count=byzantine_count)
-    result = reduce_over_sites(config, slicing, slicing.indices[-1], payloads, np.ones(worker_count), 3)
-    for spec in specs:
-        expected = 7 if is_committed and spec.name.startswith("new") else majority_values[spec.name]
-        assert (slicing.layout.get_view(spec, result) == expected).all()
-
-
 @pytest.mark.parametrize(("worker_count", "site_count"), [(128, 16), (256, 4), (96, 3)])
 def test_median_of_the_sites_summaries_has_no_bias(worker_count, site_count):
     """ACCURACY-45"""
-    slicing = create_slicing((SPECS[0], TensorSpec("running_mean", "float32", (256,), "buffer")))
+    slicing = create_slicing((SPECS[0], *(TensorSpec(name, "float32", (128,), "buffer") for name in STATISTICS_NAMES)))
     generator = np.random.default_rng(0)
     errors = []
     for _ in range(50):

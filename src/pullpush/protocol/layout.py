@@ -117,7 +117,11 @@ class Layout:
         offset = self._offsets[spec.name]
         if spec.kind == "parameter":
             return storage[offset : offset + spec.size].reshape(spec.shape)
-        return storage[offset : offset + _get_byte_count(spec)].view(DTYPES[spec.dtype]).reshape(spec.shape)
+        return storage[self.get_byte_range(spec)].view(DTYPES[spec.dtype]).reshape(spec.shape)
+
+    def get_byte_range(self, spec: TensorSpec) -> slice:
+        """Returns where a buffer or a constant is in the flat array of its kind."""
+        return slice(self._offsets[spec.name], self._offsets[spec.name] + _get_byte_count(spec))
 
     def get_views(self, parameters: Array, buffers: Bytes, constants: Bytes) -> dict[str, Array]:
         """Returns every tensor by name, as a view of the three flat arrays."""

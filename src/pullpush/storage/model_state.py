@@ -7,13 +7,15 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
+from pullpush.algorithm.batch_norm.calibration import rebase_layer
 from pullpush.algorithm.codec import SEGMENT_BLOCKS, Encoded, get_encoded_size, list_segments
 from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.floating_point import use_ieee_arithmetic
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.outer import OUTER_OPTIMIZERS, create_outer_optimizer
-from pullpush.algorithm.outer.interface import OuterCoefficients
+from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers
 from pullpush.errors import ConfigError, IntegrityError
+from pullpush.protocol.batch_norm import list_layers
 from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.layout import DTYPES, MAX_TENSOR_COUNT, Array, Layout, resolve_name
@@ -69,6 +71,7 @@ class Slicing:
         _check_method(manifest)
         self.manifest = manifest
         self.layout = Layout(manifest.tensors)
+        self.batch_norm_layers = list_layers(manifest.tensors)
         self.block_ranges: list[slice[int, int, None]] = self.layout.split_blocks(manifest.slice_count)
         self.outer_optimizer = create_outer_optimizer(manifest.outer_optimizer)
         self.channels = create_channels(manifest.channels, self.layout)
@@ -187,8 +190,18 @@ class ModelState:
         """Applies one slice of a round's aggregate, from `parent` or in place.
 
         For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks.
+        Unless the state changes in place, the slices of the parameters must come first.
         """
         parent = parent or self
+        if coefficients.rebased_layers is not None:
+            if parent is not self:
+                for view, source in zip(
+                    self.get_snapshot_part(1, index), parent.get_snapshot_part(1, index), strict=True
+                ):
+                    view[:] = source
+            if self.slicing.channel_names.get(index) == "buffers":
+                self._rebase_layers(payload, coefficients.rebased_layers)
+            return
         if name := self.slicing.channel_names.get(index):
             self.slicing.channels[name].apply_aggregate(payload, parent.channel_values[name], self.channel_values[name])
             return
@@ -239,6 +252,18 @@ class ModelState:
         if snapshot_round == 0 and index in self.slicing.parameter_indices:
             for state_view in self._get_optimizer_views(get_value_range(self.slicing.block_ranges[index])).values():
                 state_view[:] = 0
+
+    def _rebase_layers(self, buffers: Bytes, rebased_layers: RebasedLayers) -> None:
+        """Takes those layers' statistics from `buffers`, and keeps their function."""
+        for index, epsilon in rebased_layers:
+            layer = self.slicing.batch_norm_layers[index]
+            assert layer.affine is not None
+            specs = layer.mean, layer.variance
+            old = np.array([self.views[spec.name] for spec in specs], np.float64)
+            for spec in specs:
+                self.views[spec.name][:] = self.slicing.layout.get_view(spec, buffers)
+            new = np.array([self.views[spec.name] for spec in specs], np.float64)
+            rebase_layer(self.views[layer.affine[0].name], self.views[layer.affine[1].name], old, new, epsilon)
 
     def _get_optimizer_views(self, values: slice) -> dict[str, Floats]:
         return {name: array[values] for name, array in self.optimizer_state.items()}

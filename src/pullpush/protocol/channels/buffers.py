@@ -1,34 +1,52 @@
 """The channel of the model's buffers, such as BatchNorm's running statistics."""
 
+import copy
 import math
 from functools import cached_property
 from typing import Any
 
+import ml_dtypes
 import numpy as np
+from numpy.typing import NDArray
 
+from pullpush.algorithm.batch_norm.calibration import pool_moments
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import RefusedError
+from pullpush.protocol.batch_norm import Layer, StatisticsPlan, list_layers, unpack_mask
 from pullpush.protocol.channels.interface import Channel
-from pullpush.protocol.layout import Array, is_floating
+from pullpush.protocol.layout import DTYPES, Array
 
 MAX_SUMMARY_ROWS = 64
 """The median is exact up to this many workers. Beyond it, up to 16 sites send about this many rows in all."""
 _SEGMENT_BYTES = 2**14
-_INITIAL_STATISTICS = {"running_mean": 0, "running_var": 1}
 
 
 class BufferChannel(Channel):
-    """Commits each element's median, the lower one for integers. A value on which most workers agree stays exact."""
+    """Commits each element's lower median, which some worker has sent.
+
+    Running statistics get the midpoint of the two middle values instead, among the layer's callers. In a calibration
+    round they are the workers' own moments, and are pooled.
+    """
+
+    _plan: StatisticsPlan | None = None
 
     @property
     def size(self) -> int:
         return self.layout.buffer_size
+
+    def bind_plan(self, plan: StatisticsPlan) -> "BufferChannel":
+        _ = self._layer_indices  # The copies share the cached values.
+        bound = copy.copy(self)
+        bound._plan = plan
+        return bound
 
     def validate_payload(self, payload: Bytes) -> None:
         if name := self.layout.find_non_finite_buffer(payload):
             raise RefusedError("non-finite", f"buffer {name!r} holds NaN or infinity")
 
     def list_segments(self) -> list[slice]:
+        if self._plan and self._plan.is_calibration:  # A layer's means and variances are pooled together.
+            return [slice(0, self.size)]
         return [
             slice(first, min(first + _SEGMENT_BYTES, span.stop))
             for _, span in self.layout.buffer_runs
@@ -36,73 +54,87 @@ class BufferChannel(Channel):
         ]
 
     def count_summary_rows(self, row_count: int, contributor_count: int, site_count: int) -> int:
-        return len(range(row_count)[_get_summary_ranks(contributor_count, site_count)])
+        return len(range(row_count)[self._get_summary_ranks(contributor_count, site_count)])
 
     def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
-        values = rows.view(self._get_dtype(segment))
-        ranks = _get_summary_ranks(contributor_count, site_count)
-        # The ranks are not symmetric, and BatchNorm's offsets would accumulate their bias. A checksum picks the end.
-        if ranks.step > 1 and is_floating(values) and rows.sum(dtype=np.uint8) % 2:
-            ranks = slice(-1 - ranks.start, None, -ranks.step)
-        return _select_ranks(values, ranks)
-
-    def fill_abstentions(
-        self, rows: Bytes, segment: slice, contributor_count: int, site_count: int, byzantine_count: int
-    ) -> Bytes:
-        """If half of the rows still have a BatchNorm layer's initial statistics, they follow more than 2f others."""
-        stride = _get_summary_ranks(contributor_count, site_count).step
-        max_byzantine_rows = math.ceil(byzantine_count / stride) + (site_count if stride > 1 else 0)
-        for span, initial_value in self._statistics_spans:
-            if span.start >= segment.stop or span.stop <= segment.start:
-                continue
-            values = rows[:, max(span.start - segment.start, 0) : span.stop - segment.start].view(
-                self._get_dtype(segment)
-            )
-            is_initial = values == initial_value
-            voter_counts = len(rows) - is_initial.sum(axis=0)
-            if (2 * voter_counts <= len(rows)).all():
-                columns = np.flatnonzero(voter_counts > 2 * max_byzantine_rows)
-                votes = np.where(is_initial, np.nan, values.astype(np.float64))[:, columns]
-                values[:, columns] = np.nanquantile(votes, 0.5, axis=0, method="lower") if len(columns) else 0
-        return rows
+        """An abstention is NaN, which sorts last."""
+        summaries = []
+        for values, layer_indices in self._split_runs(rows, segment):
+            ranks = self._get_summary_ranks(contributor_count, site_count)
+            has_statistics = (layer_indices >= 0).any()
+            # The ranks are not symmetric, and BatchNorm's offsets would accumulate that. A checksum picks the end.
+            if ranks.step > 1 and has_statistics and rows.sum(dtype=np.uint8) % 2:
+                ranks = slice(-1 - ranks.start, None, -ranks.step)
+            if has_statistics and self._plan and any(map(any, self._plan.abstentions)):
+                # Index -1, of the other buffers, selects the padding bit.
+                masks = np.array([unpack_mask(mask, len(self._layers) + 1) for mask in self._plan.abstentions])
+                values = np.where(masks[:, layer_indices], np.array(np.nan, values.dtype), values)
+            summaries.append(_sort_columns(values)[ranks].astype(values.dtype, order="C").view(np.uint8))
+        return np.concatenate(summaries, axis=1)
 
     def combine_rows(self, rows: Bytes, segment: slice) -> Bytes:
-        dtype = self._get_dtype(segment)
-        middle_rows = _select_ranks(rows.view(dtype), slice((len(rows) - 1) // 2, len(rows) // 2 + 1)).view(dtype)
-        median, upper = middle_rows[0], middle_rows[-1]
-        if is_floating(median):  # BatchNorm's offsets would accumulate the bias of the lower median.
-            midpoint = median.astype(np.float64) / 2 + upper.astype(np.float64) / 2
-            median = np.where(median == upper, median, midpoint.astype(dtype))
-        result: Bytes = median.view(np.uint8)
+        medians = [_compute_medians(values, indices >= 0) for values, indices in self._split_runs(rows, segment)]
+        result = np.concatenate([median.view(np.uint8) for median in medians])
+        if self._plan and self._plan.is_calibration:
+            for layer in self._layers:
+                specs = layer.mean, layer.variance
+                means, variances = np.array(
+                    [[self.layout.get_view(spec, row) for row in rows] for spec in specs], float
+                )
+                for spec, values in zip(
+                    specs, pool_moments(means, variances, self._plan.hostile_row_count), strict=True
+                ):
+                    largest = float(ml_dtypes.finfo(DTYPES[spec.dtype]).max)  # type: ignore[no-untyped-call]
+                    self.layout.get_view(spec, result)[:] = np.minimum(values, largest)
         return result
 
     @cached_property
-    def _statistics_spans(self) -> list[tuple[slice, int]]:
-        """The byte range and the initial value of each running mean and variance."""
-        storage = np.empty(self.size, np.uint8)
-        spans = []
-        for spec in self.layout.get_specs("buffer"):
-            if (initial_value := _INITIAL_STATISTICS.get(spec.name.rpartition(".")[2])) is not None:
-                view = self.layout.get_view(spec, storage)
-                start = view.ctypes.data - storage.ctypes.data
-                spans.append((slice(start, start + view.nbytes), initial_value))
-        return spans
+    def _layers(self) -> list[Layer]:
+        return list_layers(self.layout.specs)
 
-    def _get_dtype(self, segment: slice) -> np.dtype[Any]:
-        return next(dtype for dtype, span in self.layout.buffer_runs if segment.start < span.stop)
+    @cached_property
+    def _layer_indices(self) -> NDArray[np.int16]:
+        """For each byte, the index of the layer whose running mean or variance it belongs to, or -1."""
+        indices = np.full(self.size, -1, np.int16)
+        for index, layer in enumerate(self._layers):
+            for spec in (layer.mean, layer.variance):
+                indices[self.layout.get_byte_range(spec)] = index
+        return indices
+
+    def _split_runs(self, rows: Bytes, segment: slice) -> list[tuple[Array, NDArray[np.int16]]]:
+        """Returns the segment's values of each dtype as [row, element], with each element's layer index."""
+        runs = []
+        for dtype, span in self.layout.buffer_runs:
+            first, end = max(span.start, segment.start), min(span.stop, segment.stop)
+            if first < end:
+                values = rows[:, first - segment.start : end - segment.start].view(dtype)
+                runs.append((values, self._layer_indices[first : end : dtype.itemsize]))
+        return runs
+
+    def _get_summary_ranks(self, contributor_count: int, site_count: int) -> slice:
+        """Returns the middle rank of every `stride` ranks, so that each order statistic stands for `stride` workers."""
+        stride = self._plan.stride if self._plan else compute_summary_stride(contributor_count, site_count)
+        return slice((stride - 1) // 2, None, stride)
 
 
-def _get_summary_ranks(contributor_count: int, site_count: int) -> slice:
-    """Returns the middle rank of every `stride` ranks, so that each order statistic stands for `stride` workers.
-
-    Each site shifts the median by up to half a stride, so the stride shrinks to keep the sum under an eighth of all.
-    """
-    stride = min(math.ceil(contributor_count / MAX_SUMMARY_ROWS), max(contributor_count // (4 * site_count), 1))
-    return slice((stride - 1) // 2, None, stride)
+def compute_summary_stride(contributor_count: int, site_count: int) -> int:
+    """Each site shifts the median by up to half a stride, so the stride keeps the sum under an eighth of all."""
+    return min(math.ceil(contributor_count / MAX_SUMMARY_ROWS), max(contributor_count // (4 * site_count), 1))
 
 
-def _select_ranks(rows: Array, ranks: slice) -> Bytes:
-    """Sorts each column, and returns the rows of `ranks` as bytes."""
+def _sort_columns(rows: Array) -> NDArray[Any]:
     columns = rows.T.astype(np.float32 if rows.dtype.kind == "V" else rows.dtype, order="C")  # bfloat16 has kind V
     columns.sort(axis=1)
-    return columns.T[ranks].astype(rows.dtype, order="C").view(np.uint8)
+    return columns.T
+
+
+def _compute_medians(rows: Array, is_statistic: NDArray[np.bool_]) -> Array:
+    """Returns the lower medians, and the midpoints where `is_statistic`. NaN is an abstention."""
+    ranked = _sort_columns(rows)
+    if not is_statistic.any():
+        return np.array(ranked[(len(rows) - 1) // 2], rows.dtype)
+    counts = len(rows) - np.isnan(ranked).sum(axis=0)
+    lower, upper = np.take_along_axis(ranked, np.stack([(counts - 1) // 2, counts // 2]), axis=0)
+    # BatchNorm's offsets would accumulate the bias of the lower median.
+    midpoint = lower.astype(np.float64) / 2 + upper.astype(np.float64) / 2
+    return np.asarray(np.where(is_statistic & (lower != upper), midpoint, lower), rows.dtype)

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Mapping
 
 from pullpush.algorithm.kernels import Bytes
+from pullpush.protocol.batch_norm import StatisticsPlan
 from pullpush.protocol.layout import Array, Layout
 
 
@@ -11,8 +12,8 @@ class Channel(ABC):
     """A fixed-size payload that every worker uploads in every round, and the committed value that results from it.
 
     In a round, a worker gets a copy of the value and calls `compute_payload`; its aggregator calls `validate_payload`
-    and `summarize_rows`; the owner calls `fill_abstentions` and `combine_rows`; replicas, workers and readers call
-    `apply_aggregate`. Filtered workers take no part. Snapshots store the value, which starts as zeros.
+    and `summarize_rows`; the owner calls `combine_rows`; replicas, workers and readers call `apply_aggregate`.
+    Filtered workers take no part. Snapshots store the value, which starts as zeros.
     Instances hold no state.
     """
 
@@ -23,6 +24,10 @@ class Channel(ABC):
     @abstractmethod
     def size(self) -> int:
         """The bytes in a payload, in the aggregate and in the value. With 0, the run has no slice for the channel."""
+
+    def bind_plan(self, plan: StatisticsPlan) -> "Channel":
+        """Returns the channel that reduces the rows of one attempt."""
+        return self
 
     def compute_payload(self, local_value: Bytes, tensors: Mapping[str, Array]) -> Bytes:
         """Returns the upload, given the worker's copy of the value and its model, both after the local steps."""
@@ -42,12 +47,6 @@ class Channel(ABC):
 
     def summarize_rows(self, rows: Bytes, segment: slice, contributor_count: int, site_count: int) -> Bytes:
         """Returns the rows that a site sends to the owner, given `rows[worker, byte of segment]` of its workers."""
-        return rows
-
-    def fill_abstentions(
-        self, rows: Bytes, segment: slice, contributor_count: int, site_count: int, byzantine_count: int
-    ) -> Bytes:
-        """Returns the summary rows of all sites, with a substitute for each value that a worker has not measured."""
         return rows
 
     @abstractmethod

@@ -60,7 +60,7 @@ def create_reduction(
 ) -> Reduction:
     """Returns the reduction of `payloads`, which `plan.tokens` name."""
     if channel := slicing.get_channel(plan.slice_index):
-        return ChannelReduction(channel, plan, payloads)
+        return ChannelReduction(channel.bind_plan(plan.statistics) if plan.statistics else channel, plan, payloads)
     return ParameterReduction(settings, slicing, plan, payloads)
 
 
@@ -92,8 +92,6 @@ class ChannelReduction(Reduction):
 
     def combine_segment(self, index: int, site_segments: list[Bytes]) -> Bytes:
         rows = np.concatenate(site_segments).reshape(-1, self.segment_sizes[index])
-        counts = self.plan.contributor_count, len(self.plan.sources), self.plan.byzantine_count
-        rows = self._channel.fill_abstentions(rows, self._segments[index], *counts)
         return self._channel.combine_rows(rows, self._segments[index])
 
 

@@ -1,0 +1,126 @@
+"""The fleet's decisions on BatchNorm, from the workers' reports alone: see journal/batch-norm-warm-start.md."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from pullpush.algorithm.batch_norm.calibration import describe_excessive_spread, describe_misfit
+from pullpush.algorithm.outer.interface import RebasedLayers
+from pullpush.errors import RunFailedError
+from pullpush.protocol.batch_norm import (
+    NO_BATCH_NORM_STATE,
+    BatchNormReport,
+    BatchNormState,
+    Layer,
+    StatisticsPlan,
+    pack_mask,
+    unpack_mask,
+)
+from pullpush.protocol.channels.buffers import compute_summary_stride
+
+_NO_REPORT = BatchNormReport()
+
+
+class BatchNormVotes:
+    """The reports of one sealed set, by worker. Every decision needs more than 2f of them, so most are honest."""
+
+    def __init__(
+        self,
+        layers: Sequence[Layer],
+        parent: BatchNormState | None,
+        reports: Mapping[int, BatchNormReport | None],
+        byzantine_count: int,
+    ) -> None:
+        self._layers = layers
+        self._parent = parent
+        self._state = parent or NO_BATCH_NORM_STATE
+        self._reports = {worker: report or _NO_REPORT for worker, report in reports.items()}
+        self._byzantine_count = byzantine_count
+        self._min_count = 2 * byzantine_count + 1
+        self._is_unmeasured = np.isin(np.arange(len(layers)), self._state.unmeasured_layers)
+        is_calibrated = self._get_callers(list(reports), is_calibration=True).sum(axis=0) >= self._min_count
+        self._is_calibrated = is_calibrated & self._is_unmeasured
+        self.is_calibration = bool(self._is_calibrated.any())
+        """Whether the round commits the rebase in place of the workers' updates."""
+
+    def check_inputs(self) -> None:
+        """Raises RunFailedError if the first layer's inputs cannot be trained on."""
+        groups = defaultdict[tuple[int, bool, int], list[bytes]](list)
+        for report in self._reports.values():
+            if (sample := report.first_layer) and sample.layer in self._state.unmeasured_layers:
+                groups[sample.layer, sample.is_pretrained, len(sample.values)].append(sample.values)
+        for (index, is_pretrained, size), rows in sorted(groups.items()):
+            if len(rows) < self._min_count or not size or size % 8:
+                continue
+            values = np.nan_to_num(np.frombuffer(b"".join(rows), "<f4")).astype(np.float64)
+            means, deviations = values.reshape(len(rows), 2, -1).swapaxes(0, 1)
+            name = self._layers[index].name
+            if reason := describe_excessive_spread(means, deviations):
+                raise RunFailedError(
+                    f"the inputs of BatchNorm layer {name!r} differ too much between the workers: {reason}; normalize "
+                    'the inputs of each site, or set algorithm.batch_norm = "local", and start a new run in another '
+                    "directory"
+                )
+            is_checked = is_pretrained and self._state.start is None
+            if is_checked and (reason := describe_misfit(means, deviations, self._byzantine_count)):
+                raise RunFailedError(
+                    f"the buffers of BatchNorm layer {name!r} do not fit its inputs: {reason}; start a new run in "
+                    "another directory, with the inputs scaled as when the initial model was trained, with "
+                    "`--batch-norm-start reset` to measure the buffers anew, or with `--batch-norm-start keep` to keep "
+                    "the model's function"
+                )
+
+    def list_rebased_layers(self) -> RebasedLayers | None:
+        """Returns the index and the median `eps` of each layer to rebase; None except in a calibration round."""
+        if not self.is_calibration:
+            return None
+        workers = list(self._reports)
+        epsilons = np.full((len(workers), len(self._layers)), np.inf)  # Infinity votes against the rebase.
+        for row, report in zip(epsilons, self._reports.values(), strict=True):
+            for epsilon, mask in report.epsilons:
+                row[unpack_mask(mask, len(self._layers))] = epsilon
+        callers = self._get_callers(workers, is_calibration=True)
+        indices = [index for index in np.flatnonzero(self._is_calibrated).tolist() if self._layers[index].affine]
+        medians = [np.quantile(epsilons[callers[:, index], index], 0.5, method="higher") for index in indices]
+        return tuple((index, float(median)) for index, median in zip(indices, medians, strict=True) if median < np.inf)
+
+    def plan_statistics(self, contributors: Sequence[int], site_count: int) -> StatisticsPlan:
+        """Returns a plan with the abstentions of all `contributors`.
+
+        A layer with too few callers gets the median of all rows, which is the committed value that the others return.
+        """
+        callers = self._get_callers(contributors, self.is_calibration)
+        counts = callers.sum(axis=0)
+        is_measured = counts >= self._min_count
+        # Each site's summary shifts the median by up to half a stride, and it must stay among the honest callers.
+        margin = int(counts.min(where=is_measured, initial=len(contributors))) - 2 * self._byzantine_count
+        stride = min(compute_summary_stride(len(contributors), site_count), max(margin // site_count, 1))
+        return StatisticsPlan(
+            abstentions=[pack_mask(is_measured & ~row) for row in callers],
+            stride=stride,
+            hostile_row_count=self._byzantine_count // stride + (site_count if stride > 1 else 0),
+            is_calibration=self.is_calibration,
+        )
+
+    def create_next_state(self, contributors: Sequence[int]) -> BatchNormState | None:
+        """Returns the state to commit."""
+        is_measured = self._get_callers(contributors, self.is_calibration).sum(axis=0) >= self._min_count
+        if not is_measured.any():
+            return self._parent
+        has_centered_inputs = self._state.has_centered_inputs
+        votes = [vote for worker in contributors if (vote := self._reports[worker].has_centered_inputs) is not None]
+        if has_centered_inputs is None and len(votes) >= self._min_count:
+            has_centered_inputs = 2 * sum(votes) > len(votes)
+        unmeasured_layers = tuple(np.flatnonzero(self._is_unmeasured & ~is_measured).tolist())
+        return msgspec.structs.replace(
+            self._state, unmeasured_layers=unmeasured_layers, has_centered_inputs=has_centered_inputs
+        )
+
+    def _get_callers(self, workers: Sequence[int], is_calibration: bool) -> NDArray[np.bool_]:
+        """Returns [worker, layer]. A report of the other kind of round has other values in its buffers."""
+        reports = [self._reports[worker] for worker in workers]
+        masks = [report.callers if report.is_calibration == is_calibration else b"" for report in reports]
+        return np.array([unpack_mask(mask, len(self._layers)) for mask in masks], np.bool_)
