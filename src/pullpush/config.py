@@ -59,6 +59,9 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     seed: Annotated[int, Meta(ge=0, le=2**32 - 1)] | None = None
     batch_norm_start: Literal["keep", "reset"] | None = None
     takeover_seconds: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    clip_gradients: bool | None = None
+    """False leaves an outlying batch's gradient unclipped, which can cost a BatchNorm model 50 points. Set it only if
+    the loop clips the gradient itself: see journal/batch-norm-outliers.md."""
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"

@@ -60,6 +60,8 @@ class Overview(Struct, kw_only=True):
     left_out_workers: list[LeftOutWorker] = []
     low_tensor_trusts: dict[int, float] = {}
     """By worker: the mean `lowest_trust` of the recent rounds, if it is under half of the worker's mean trust."""
+    clipped_step_counts: dict[int, int] = {}
+    """By worker: the steps of the recent rounds whose gradient it clipped as an outlier, if any."""
 
 
 def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatistics | None]:
@@ -93,6 +95,7 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         if head.membership:
             overview.site_sizes = dict(Counter(recent.worker_sites))
         overview.low_tensor_trusts = recent.find_low_tensor_trusts()
+        overview.clipped_step_counts = recent.count_clipped_steps()
         if recent.find_left_out_workers():  # Only the timings say when a worker was added.
             window_records = client.get_records(max(head.round - DOWN_WEIGHTED_WINDOW, 0), head.round)
             timed_statistics = RunStatistics.select_rounds(window_records, client.get_timings(), sites)

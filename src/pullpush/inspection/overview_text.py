@@ -50,6 +50,8 @@ def format_overview(overview: Overview) -> str:
         rows.append(("Warning", leader.membership_problem))
     if trusts := ", ".join(f"#{worker} {trust:.0%}" for worker, trust in overview.low_tensor_trusts.items()):
         rows.append(("Tensors", f"recent weight in a worker's lowest tensor: {trusts}"))
+    if counts := ", ".join(f"#{worker} {count}" for worker, count in overview.clipped_step_counts.items()):
+        rows.append(("Clipped", f"recent steps with an outlying gradient, by worker: {counts}"))
     rows += [("Warning", text) for text in describe_left_out_workers(overview.left_out_workers)]
     return "\n".join(f"{label:<12}{text}" for label, text in rows if text)
 

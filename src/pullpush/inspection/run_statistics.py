@@ -219,6 +219,13 @@ class RunStatistics:
             and 2 * lowest_trust < totals.trust_sum / totals.accepted_count
         }
 
+    def count_clipped_steps(self) -> dict[int, int]:
+        """Returns each worker's clipped steps, if it has any."""
+        counts = Counter[int]()
+        for member in (member for record in self.records[1:] for member in record.sealed):
+            counts[member.worker] += member.clipped_step_count
+        return dict(sorted((+counts).items()))
+
     def _select_last_rounds(self, round_count: int) -> "RunStatistics":
         return self.select_rounds(self.records[-round_count - 1 :], self.timings, self.worker_sites)
 

@@ -9,13 +9,15 @@ from functools import cached_property
 import numpy as np
 
 from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.rules.interface import RuleInputs
+from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
 from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.records import Commit, Record, SealedContribution, compute_settings_hash, get_fixed_settings
 from pullpush.server.aggregator.reduction import create_reduction
+from pullpush.server.coordinator.batch_norm_votes import BatchNormVotes
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.round_state import Contribution, estimate_deadline
 from pullpush.storage.model_state import Slicing
@@ -32,7 +34,10 @@ def compute_config_hash(config: Config) -> str:
 
 
 class Attempt:
-    """An immutable sealed set with its weights. If anything in it is lost, the leader makes a new attempt."""
+    """An immutable sealed set with its weights. If anything in it is lost, the leader makes a new attempt.
+
+    The constructor raises RunFailedError if the workers' inputs do not suit the model's BatchNorm layers.
+    """
 
     def __init__(
         self,
@@ -67,14 +72,24 @@ class Attempt:
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
         )
-        self.rule_result = self._rule.compute_weights(inputs, rule_state)
+        reports = {worker: member.header.batch_norm for worker, member in self.sealed.items()}
+        self._votes = BatchNormVotes(
+            slicing.batch_norm_layers, parent.commit.batch_norm, reports, config.byzantine_count
+        )
+        self._votes.check_inputs()
+        if self._votes.is_calibration:  # The updates are not applied, so the rule neither judges nor remembers them.
+            weights = np.full(inputs.squared_norms.shape, 1 / len(workers), np.float32)
+            self.rule_result = RuleResult(weights, np.ones(len(workers)), parent.commit.spread, rule_state)
+            self._coefficients = OuterCoefficients(0.0, 0.0, self._votes.list_rebased_layers())
+        else:
+            self.rule_result = self._rule.compute_weights(inputs, rule_state)
+            self._coefficients = slicing.outer_optimizer.compute_coefficients(
+                slicing.manifest.get_algorithm(config), pace.schedule_round, config.run.rounds
+            ).damp_rate(self.rule_result.rate_factor)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
         self._rule_state_bytes = self.rule_result.state.tobytes()
-        self._coefficients = slicing.outer_optimizer.compute_coefficients(
-            slicing.manifest.get_algorithm(config), pace.schedule_round, config.run.rounds
-        ).damp_rate(self.rule_result.rate_factor)
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
@@ -85,6 +100,8 @@ class Attempt:
             locations = [self.sealed[worker].locations[index] for worker in self.contributors]
             sources = sorted({name for name, _ in locations})
             weights = self._weights[:, self._slicing.get_tensor_range(index)]
+            has_statistics = self._slicing.batch_norm_layers and self._slicing.get_channel(index)
+            statistics = self._votes.plan_statistics(self.contributors, len(sources)) if has_statistics else None
             for name in {owner, *sources, *(names[index] for names in self.placement.sites.values())}:
                 rows = [row for row, (holder, _) in enumerate(locations) if holder == name]
                 plan = ReducePlan(
@@ -97,6 +114,7 @@ class Attempt:
                     byzantine_count=self._config.byzantine_count,
                     tokens=[locations[row][1] for row in rows],
                     weights=weights[rows].tobytes(),
+                    statistics=statistics and statistics.select_rows(rows),
                 )
                 orders.append((name, plan))
         return orders
@@ -131,6 +149,8 @@ class Attempt:
             schedule_round=self._pace.schedule_round,
             next_local_steps=next_steps if next_steps < run.local_steps else None,
             is_final=self._pace.schedule_round >= run.rounds,
+            rebased_layers=self._coefficients.rebased_layers,
+            batch_norm=self._votes.create_next_state(self.contributors),
         )
         fractions, lowest_fractions = self.rule_result.weight_fractions, self.rule_result.lowest_weight_fractions
         lowest_fractions = fractions if lowest_fractions is None else lowest_fractions
@@ -142,6 +162,7 @@ class Attempt:
                 float(f"{weight_fraction:.3g}"),
                 member.header.nonce,
                 float(f"{lowest_fraction:.3g}"),
+                min(member.header.clipped_step_count, member.header.steps),
             )
             for (worker, member), weight_fraction, lowest_fraction in zip(
                 self.sealed.items(), fractions, lowest_fractions, strict=True
