@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +38,7 @@ class LocalOptions:
     finish_by: str | None
     use_etcd: bool | None
     output_directory: Path | None
+    batch_norm_start: Literal["keep", "reset"] | None = None
 
     def __post_init__(self) -> None:
         try:
@@ -48,7 +49,7 @@ class LocalOptions:
     @property
     def fixed_options(self) -> dict[str, Any]:
         """The options that define the run, by their names on the command line."""
-        return self.workload | {
+        options = self.workload | {
             "--workers": self.worker_count,
             "--sites": self.site_count,
             "--rounds": self.rounds,
@@ -57,6 +58,7 @@ class LocalOptions:
             "--seed": self.seed,
             "--initial-model": str(self.warm_start.resolve()) if self.warm_start else None,
         }
+        return options | ({"--batch-norm-start": self.batch_norm_start} if self.batch_norm_start else {})
 
     @cached_property
     def directory(self) -> Path:
@@ -78,6 +80,7 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
             rounds=rounds,
             local_steps=options.local_steps,
             quorum=options.quorum,
+            batch_norm_start=options.batch_norm_start,
             finish_by=finish_by,
             seed=options.seed or None,
         ),
