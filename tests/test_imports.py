@@ -10,7 +10,8 @@ import pytest
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "pullpush"
 LAYERS = [
-    *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "concurrency", "config"),
+    *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "paths", "concurrency", "config"),
+    *("file_versions", "host_state"),
     *("protocol", "transport", "storage", "server", "worker", "client", "inspection", "launcher", "demo", "cli"),
 ]
 """A module may import from its own layer and from earlier ones."""

@@ -3,16 +3,17 @@
 import contextlib
 import shutil
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from pullpush import Client, save_model
 from pullpush.config import Config
-from pullpush.errors import UnavailableError
 from pullpush.launcher.local.ports import PortReservations
-from pullpush.server.stored_replicas import check_copied_directories, read_former_hosts
+from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.records import NO_RESUMPTION, Resumption
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.server.replica.currency import find_missing_proof
 from pullpush.storage.store import Store
 from tests.cli.commands import wait_until
 from tests.cli.test_etcd_member import TENSORS, commit_round
@@ -20,6 +21,7 @@ from tests.cli.test_missing_data_directory import start_server
 from tests.cli.test_run_identity import init_options  # noqa: F401
 from tests.cli.test_unlisted_rounds import check_waiting, start_bundle
 from tests.inspection.commands import run_command
+from tests.server.test_history_order import RECORDS
 
 # ruff: noqa: F811
 
@@ -37,23 +39,34 @@ def moved_file(tmp_path, init_options):
     return rename_hosts(path, "old-", "new-").path
 
 
-def test_former_hosts_stay_recorded_until_the_listed_ones_intersect_every_majority(moved_file):
-    assert ("old-1", "old-2", "old-3") in read_former_hosts(rename_hosts(moved_file, "new-3", "old-3"))
-    assert not read_former_hosts(rename_hosts(moved_file, "new-2", "old-2"))
+def find_proof_problem(config, head, ready_move_counts, resumption=NO_RESUMPTION):
+    """Returns why restarted replicas with the entries of `config` wait. Only those with a count have `head`."""
+    statuses = {
+        f"replica-{index}": ReplicaStatus(
+            None if count is None else head,
+            False,
+            None,
+            0,
+            resumption=resumption,
+            ready_move_count=count,
+            listed_servers=config.document.servers,
+        )
+        for index, count in enumerate(ready_move_counts)
+    }
+    return find_missing_proof(ReplicaView(config, statuses), None)
 
 
-def test_only_a_resume_on_the_new_hosts_ends_the_wait(moved_file):
+def test_listing_one_former_host_again_does_not_end_the_wait(moved_file):
+    rename_hosts(moved_file, "new-3", "old-3")
+    config = Config.load(moved_file.parent / "bundles/old-3/cluster.toml")
+    for head in (None, RECORDS[5]):
+        assert "may have rounds on" in find_proof_problem(config, head, [None, None, 0])
+    assert find_proof_problem(config, RECORDS[5], [0, 0, None]) is None
+
+
+def test_resumption_from_before_the_move_does_not_end_the_wait(moved_file):
     config = Config.load(moved_file.parent / "bundles/new-1/cluster.toml")
-    head = Mock(round=5, membership=None)
-    holder = Mock(head=head, is_resumed=False)
-    statuses = {"replica-0": holder, "replica-1": Mock(head=None, is_resumed=False)}
-    view = Mock(newest_head=head, ready={}, statuses=statuses)
-    view.replica_sets.intersects_every_majority.return_value = False
-    view.resumption.supersedes.return_value = True
-    with pytest.raises(UnavailableError, match="after round 5"):
-        check_copied_directories(config, view)
-    holder.is_resumed = True
-    check_copied_directories(config, view)
+    assert "after round 5" in find_proof_problem(config, RECORDS[5], [0, None, None], Resumption(7, 5, 0, frozenset()))
 
 
 @contextlib.contextmanager
@@ -113,7 +126,7 @@ def test_one_wiped_former_host_does_not_start_a_moved_run_again(tmp_path):
             wait_until(
                 lambda: all(status and status.has_heard_peers for status in client.get_replica_statuses().values())
             )
-            check_waiting(client, "may have rounds on 127.0.0.3, 127.0.0.4,")
+            check_waiting(client, "may have rounds on")
 
 
 @pytest.mark.parametrize("has_later_round", [True, False])
@@ -170,10 +183,10 @@ def test_edit_that_moves_two_of_three_replicas_waits_beside_the_third(tmp_path, 
 
             def read_decided_status(name):
                 status = client.get_replica_statuses()[name]
-                return status and (status.head or "may have rounds on" in (status.problem or "")) and status
+                return status and (status.is_ready or "may have rounds on" in (status.problem or "")) and status
 
-            assert wait_until(lambda: read_decided_status("replica-0")).head is None
-            assert wait_until(lambda: read_decided_status("replica-1")).head is None
+            assert not wait_until(lambda: read_decided_status("replica-0")).is_ready
+            assert not wait_until(lambda: read_decided_status("replica-1")).is_ready
             if remedy == "resume":
                 client.resume(1)
                 assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash
@@ -211,8 +224,8 @@ def test_run_that_returns_to_the_operators_file_waits_until_one_resume(tmp_path)
             assert commit_on_every_replica(path, client).round == 3
 
 
-def test_replacement_without_a_proof_copies_no_round(tmp_path):
-    """LOSS-63: after a second edit, its directory would count as a copy from its former host."""
+def test_rounds_that_a_replacement_copied_without_a_proof_do_not_count_after_a_second_edit(tmp_path):
+    """LOSS-63"""
     with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path, start_hosts(path, 4):
         with start_hosts(path, 2, 3) as client:
             head = commit_on_every_replica(path, client)
@@ -223,6 +236,7 @@ def test_replacement_without_a_proof_copies_no_round(tmp_path):
                 status = client.get_replica_statuses()["replica-0"]
                 return status and "waiting for replica-1, which" in (status.problem or "") and status
 
-            assert wait_until(read_waiting_status).head is None
-            with start_hosts(path, 3):
-                assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash
+            wait_until(lambda: (status := read_waiting_status()) and status.head == head)
+        rename_hosts(path, "127.0.0.3", "127.0.0.30")
+        with start_hosts(path, 20, 30) as client:
+            check_waiting(client, "may have rounds on", ["replica-0", "replica-1"])

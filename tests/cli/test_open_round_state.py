@@ -35,12 +35,13 @@ def wait_for_status(cluster, name, predicate):
     return wait_until(read_status)
 
 
-@pytest.mark.parametrize(("change_state", "field"), [(change_membership, "adopted_membership"), (fail_run, "failure")])
+@pytest.mark.parametrize(("change_state", "field"), [(change_membership, "accepted"), (fail_run, "failure")])
 def test_emptied_replica_beside_one_that_missed_the_state_keeps_it(cluster, change_state, field):
     wait_for_status(cluster, "replica-2", lambda status: status.head_round == 1)
     cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
+    previous = getattr(wait_for_status(cluster, "replica-1", bool), field)
     change_state(cluster)
-    expected = getattr(wait_for_status(cluster, "replica-1", lambda status: getattr(status, field)), field)
+    expected = getattr(wait_for_status(cluster, "replica-1", lambda status: getattr(status, field) != previous), field)
     kill_roles(cluster, "coordinator")
     cluster.processes["replica-0"].kill()
     remove_disk(cluster, "replica-1")

@@ -1,7 +1,9 @@
 """Servers with a cluster file from before the run had etcd never commit through SQLite beside it."""
 
 import pytest
+from msgspec.structs import replace
 
+from pullpush.config import Config
 from pullpush.launcher.topology import create_server_process
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
@@ -16,12 +18,10 @@ from tests.cli.test_etcd_member import (
     MEMBER_NAMES,
     check_run_continues,
     cluster,  # noqa: F401
-    commit_round,
     read_head,
-    start_all_except,
-    wait_for_message,
+    read_log,
 )
-from tests.cli.test_stale_servers import save_variant
+from tests.cli.test_stale_servers import save_variant, wait_for_leader
 
 # ruff: noqa: F811
 
@@ -32,30 +32,25 @@ def save_without_etcd(cluster, file_name, *removed_names):
     return save_variant(cluster, file_name, servers=servers)
 
 
-def test_host_with_a_cluster_file_from_before_etcd_takes_no_part(cluster):
+def test_host_with_a_cluster_file_from_before_etcd_restarts_on_etcd(cluster):
+    """LOSS-26. A release up to 0.2.3 may have added etcd to a run."""
     head = read_head(cluster)
     old_config = save_without_etcd(cluster, "old.toml", "replica-1", "replica-2", "coordinator-1", "coordinator-2")
-    names = ("replica-0", "coordinator-0")
-    for name in names:
+    old_config = Config(
+        replace(old_config.document, run=replace(old_config.run, data_directory="old")), old_config.path
+    )
+    old_config.document.save(old_config.path)
+    old_config.resolve_path("old").mkdir()
+    for name in ("replica-0", "coordinator-0"):
         cluster.processes[name].kill()
-        process = create_server_process(old_config, name, old_config.resolve_path(f"old-{name}.log"))
-        cluster.processes[f"old-{name}"] = process
-        process.start()
+        cluster.processes[name] = create_server_process(old_config, name, old_config.resolve_path(f"old-{name}.log"))
+        cluster.processes[name].start()
+        wait_until(lambda: not cluster.processes[name].is_running or name == "coordinator-0")  # noqa: B023
+    assert "caught up" not in read_log(cluster, "replica-0")
+    cluster.processes["replica-0"].start()
     check_run_continues(cluster, head)
-
-    def read_decided_status():
-        status = call_server(cluster, "replica-0", routes.REPLICA_STATUS)
-        has_caught_up = status and status.head_round > head.round
-        return has_caught_up and (status.is_ready or "no etcd member" in (status.problem or "")) and status
-
-    assert not wait_until(read_decided_status).is_ready
-    wait_for_message(cluster, "old-coordinator-0", "not leading: the commit log of replica-")
-
-    for name in names:
-        cluster.processes.pop(f"old-{name}").kill()
-    start_all_except(cluster)
-    wait_until(lambda: (status := read_decided_status()) and status.is_ready)
-    commit_round(cluster)
+    wait_until(lambda: (status := call_server(cluster, "replica-0", routes.REPLICA_STATUS)) and status.is_ready)
+    assert call_server(cluster, "replica-0", routes.REPLICA_STATUS).log_id.cluster_id
 
 
 def test_sqlite_leader_does_not_recover_under_the_id_of_an_etcd_cluster(cluster, tmp_path):
@@ -64,10 +59,8 @@ def test_sqlite_leader_does_not_recover_under_the_id_of_an_etcd_cluster(cluster,
         is_log_registered(SqliteLog(tmp_path / "log.sqlite"), ReplicaView(cluster.config, {"replica-1": status}))
 
 
-def test_run_continues_once_every_cluster_file_has_removed_etcd(cluster):
+def test_edit_that_removes_etcd_is_refused(cluster):
     head = read_head(cluster)
-    names = [name for name, spec in cluster.config.servers.items() if spec.role in ("coordinator", "replica")]
     save_without_etcd(cluster, "cluster.toml")
-    wait_until(lambda: not any(cluster.processes[name].is_running for name in names))
-    start_all_except(cluster, *MEMBER_NAMES)
+    wait_for_leader(cluster, lambda status: "fixed at round 0" in (status.membership_problem or ""))
     check_run_continues(cluster, head)

@@ -63,11 +63,10 @@ def test_replaced_host_that_boots_again_takes_no_part(tmp_path):
         run.start(*SERVER_HOSTS)
         run.wait_for_round_0()
         run.kill(old_host)
-        old_file = run.cluster_file.with_name("old.toml")
-        shutil.copy(run.cluster_file, old_file)
+        old_file = shutil.copytree(run.cluster_file.parent, tmp_path / "old-operator") / "cluster.toml"
         run.cluster_file.write_text(run.cluster_file.read_text().replace(old_host, REPLACEMENT_HOST))
         run_pullpush("init", run.cluster_file)
-        run.copy_bundles(*SERVER_HOSTS[:2], REPLACEMENT_HOST)
+        run.copy_bundles(REPLACEMENT_HOST)
         run.start(REPLACEMENT_HOST)
         wait_until(lambda: "promoted to a voting member" in run.read_log(REPLACEMENT_HOST))
         run.start(old_host)
@@ -75,7 +74,8 @@ def test_replaced_host_that_boots_again_takes_no_part(tmp_path):
             wait_until(lambda: f"has another address for {name}" in run.read_log(old_host))  # noqa: B023
         assert run.read_log(REPLACEMENT_HOST).count("as a learner") == 1
         with Client(old_file) as old_client, Client(run.cluster_file) as client:
-            assert not old_client.get_replica_statuses()["replica-2"].is_ready
+            assert old_client.get_head().round == 0
+            assert old_client.config.servers["replica-2"].host == REPLACEMENT_HOST
             wait_until(lambda: all(status and status.is_ready for status in client.get_replica_statuses().values()))
 
 
@@ -90,8 +90,8 @@ def test_etcd_member_founds_no_cluster_from_its_own_file(tmp_path):
         path = tmp_path / host / "cluster.toml"
         remove_servers(Config.load(path).document, "etcd-1", "etcd-2").save(path)
         run.start(host)
-        wait_until(lambda: "no majority of the replicas' cluster files lists the etcd members" in run.read_log(host))
-        assert not (tmp_path / host / "data" / "etcd-0" / "member").exists()
+        wait_until(lambda: "promoted to a voting member" in run.read_log(host))
+        assert "founding" not in run.read_log(host)
 
 
 def test_new_run_waits_until_every_replica_has_the_same_workers(tmp_path):

@@ -106,7 +106,7 @@ def test_coordinator_that_left_the_cluster_file_gives_up_the_lead(cluster):
 
 def test_voter_that_left_the_cluster_file_is_removed_and_does_not_rejoin(cluster):
     remove_server(cluster, "etcd-2")
-    wait_for_message(cluster, "etcd-2", "no longer lists etcd-2")
+    wait_for_message(cluster, "etcd-2", "does not list etcd-2")
     wait_until(lambda: list_members(cluster) == ["etcd-0", "etcd-1"])
 
 

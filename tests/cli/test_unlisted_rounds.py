@@ -10,10 +10,15 @@ from harness.clusters import start_array_cluster
 from pullpush import Client, ConfigError, save_model
 from pullpush.config import Config, RunSettings
 from pullpush.launcher.deploy.cluster_plan import ClusterPlan
+from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.local.local_cluster import LocalCluster, list_replica_stores
 from pullpush.launcher.topology import create_server_process
+from pullpush.protocol import routes
 from pullpush.storage.store import Store
+from pullpush.transport.certificate_authority import create_credentials
+from pullpush.transport.known_servers import KnownServers
 from tests.cli.commands import run_pullpush, start_pullpush, wait_until
+from tests.cli.test_etcd_identity import call_server
 from tests.cli.test_etcd_member import TENSORS, cluster, commit_round, start_all_except, wait_for_message  # noqa: F401
 from tests.cli.test_missing_data_directory import cluster_file, start_server  # noqa: F401
 from tests.cli.test_stale_servers import SPARE_HOST, save_variant, start_variant
@@ -22,9 +27,9 @@ from tests.inspection.histories import truncate_history
 # ruff: noqa: F811
 
 
-def check_waiting(client, problem):
+def check_waiting(client, problem, names=None):
     def read_decided_statuses():
-        statuses = list(client.get_replica_statuses().values())
+        statuses = [status for name, status in client.get_replica_statuses().items() if not names or name in names]
         return (
             all(status and (status.is_ready or problem in (status.problem or "")) for status in statuses) and statuses
         )
@@ -50,37 +55,28 @@ def test_moved_replicas_wait_for_the_rounds_that_they_left_on_the_first_host(clu
         for spec in cluster.config.document.servers
     )
     first_config = save_variant(cluster, "first.toml", servers=servers)
+    record_cluster_file(first_config)
     cluster.processes[kept_name] = create_server_process(first_config, kept_name, cluster.log_directory / "first.log")
     run = replace(cluster.config.run, data_directory="new-data")
     cluster.config = save_variant(cluster, "cluster.toml", servers=servers, run=run)
     cluster.start(wait=False)
-    check_waiting_until_resume(cluster, "host 127.0.0.1 has rounds up to 1")
+    check_waiting_until_resume(cluster, "may have rounds on")
 
 
-def test_new_run_waits_for_the_host_of_a_coordinator(tmp_path):
-    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
-        servers = tuple(
-            replace(spec, host=SPARE_HOST) if spec.name == "coordinator-0" else spec
-            for spec in cluster.config.document.servers
-        )
-        save_model(save_variant(cluster, "cluster.toml", servers=servers).initial_model_path, TENSORS)
-        start_all_except(cluster, "coordinator-0")
-        check_waiting_until_resume(cluster, f"waiting for a server on {SPARE_HOST}")
-
-
-def test_edited_file_waits_for_the_host_of_an_aggregator(tmp_path):
-    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
-        servers = tuple(
-            replace(spec, host=SPARE_HOST) if spec.name == "aggregator-0" else spec
-            for spec in cluster.config.document.servers
-        )
-        run = replace(cluster.config.run, revision=2)
-        save_model(save_variant(cluster, "cluster.toml", servers=servers, run=run).initial_model_path, TENSORS)
-        start_all_except(cluster, "aggregator-0")
-        with Client(cluster.config.path) as client:
-            check_waiting(client, f"waiting for a server on {SPARE_HOST}")
-        cluster.processes["aggregator-0"].start()
-        assert commit_round(cluster) == 1
+def test_replicas_that_two_edits_have_put_in_place_of_the_first_ones_wait(tmp_path):
+    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1) as cluster:
+        save_model(cluster.config.initial_model_path, TENSORS)
+        for names in (["replica-0"], ["replica-1", "replica-2"]):
+            servers = [
+                replace(spec, name=f"{spec.name}-new") if spec.name in names else spec
+                for spec in cluster.config.document.servers
+            ]
+            cluster.config = save_variant(cluster, "cluster.toml", servers=tuple(servers))
+            record_cluster_file(cluster.config)
+        create_credentials(cluster.config)
+        with LocalCluster(cluster.config, cluster._ports) as renamed:
+            renamed.start(wait=False)
+            check_waiting_until_resume(renamed, "may have rounds on")
 
 
 def test_init_refuses_an_edit_that_keeps_no_replica(tmp_path):
@@ -123,7 +119,7 @@ def test_first_bundles_of_a_moved_local_run_wait_for_its_rounds(tmp_path, kept_n
         bundle_file = tmp_path / "bundles" / SPARE_HOST / "cluster.toml"
         assert Config.load(bundle_file).run.revision == 1
         with start_bundle(bundle_file.parent), Client(cluster.config.path, timeout_seconds=180) as client:
-            check_waiting(client, "may have rounds on 127.0.0.1")
+            check_waiting(client, "may have rounds on")
             client.resume(0)
             assert client.get_head().round == 0
 
@@ -149,7 +145,7 @@ def test_run_with_no_server_on_its_first_host_waits_for_a_copy_of_the_data_direc
     with Client(cluster_file) as client:
         head = client.get_head()
     disk = cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
-    for path in () if has_versions else cluster_file.parent.glob("credentials/cluster-file-version-*"):
+    for path in () if has_versions else cluster_file.parent.glob("credentials/*version*"):
         path.unlink()
     bundle = move_servers(cluster_file)
     run_pullpush("init", cluster_file)
@@ -187,33 +183,32 @@ def test_moved_run_waits_while_only_a_minority_of_the_directories_is_copied(clus
             assert client.get_head() == head
 
 
-def test_former_host_without_its_data_directory_answers_with_its_head_markers(cluster_file):
-    cluster_file.with_name("data").rename(cluster_file.parents[1] / "disk")
+def test_init_refuses_to_add_etcd_to_a_run_that_started_without_it(cluster_file):
+    """LOSS-26, LOSS-30"""
     document = Config.load(cluster_file).document
     servers = [replace(spec, host="127.0.0.3") if spec.role == "replica" else spec for spec in document.servers]
     servers.append(replace(servers[0], name="etcd-0", role="etcd", host="127.0.0.3", peer_port=servers[1].port))
     replace(document, servers=tuple(servers)).save(cluster_file)
-    run_pullpush("init", cluster_file)
-    bundle = cluster_file.parent / "bundles/127.0.0.3"
-    with start_server(cluster_file), start_bundle(bundle), Client(cluster_file) as client:
-        check_waiting(client, "host 127.0.0.2 has rounds up to")
+    assert "fixed at round 0" in run_pullpush("init", cluster_file, expected_code=2).stderr
+    assert not (cluster_file.parent / "bundles/127.0.0.3").exists()
 
 
-def test_restored_replicas_wait_for_one_that_a_newer_file_on_another_host_lists(cluster):
+def test_restored_replicas_wait_for_one_that_only_an_aggregator_knows(cluster):
     """LOSS-5: only the aggregator's host was not restored from an image."""
+    server_list = wait_until(lambda: (known := call_server(cluster, "replica-0", routes.SERVERS)).servers and known)
     cluster.stop()
-    servers = tuple(
-        replace(spec, host=SPARE_HOST) if spec.role == "aggregator" else spec
-        for spec in cluster.config.document.servers
-    )
     added = replace(cluster.config.servers["replica-0"], name="replica-3", host="127.0.0.3")
-    run = replace(cluster.config.run, revision=3, data_directory="other-data")
-    start_variant(cluster, save_variant(cluster, "newer.toml", servers=(*servers, added), run=run), "aggregator-0")
+    config = save_variant(cluster, "newer.toml", run=replace(cluster.config.run, data_directory="other-data"))
+    config.resolve_path("other-data").mkdir()
+    KnownServers(config, "aggregator").learn_list(
+        replace(server_list, position=(0, 9), servers=(*server_list.servers, added))
+    )
+    start_variant(cluster, config, "aggregator-0")
     wait_for_message(cluster, "variant", "listening")
-    save_variant(cluster, "cluster.toml", servers=servers, run=replace(cluster.config.run, revision=2))
     start_all_except(cluster, "aggregator-0")
     with Client(cluster.config.path) as client:
-        check_waiting(client, "lists replica-3")
+        wait_until(lambda: "replica-3" in client.get_replica_statuses())
+        check_waiting(client, "waiting for replica-3", ["replica-0", "replica-1", "replica-2"])
 
 
 def test_resume_continues_a_moved_run_from_a_minority_of_the_directories(cluster_file):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
+from pullpush.protocol.membership import NO_BALLOT
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
@@ -60,8 +61,9 @@ def test_logged_round_is_kept_while_a_replica_is_absent_or_still_has_the_decisio
 
 
 def test_leader_of_a_dropped_decision_steps_down(cluster):
-    watch = Mock(_store_membership=AsyncMock())
+    watch = Mock()
+    watch._term.replicas.ballot = NO_BALLOT
     watch._term.run = Mock(resumption=RESUMPTION, generation=RESUMPTION.generation)
     watch._term.source.read_view = AsyncMock(side_effect=[ReplicaView(cluster.config, create_statuses(2))])
     with pytest.raises(DeposedError, match="dropped"):
-        asyncio.run(ReplicaWatch.run(watch))
+        asyncio.run(ReplicaWatch._check_replicas(watch))

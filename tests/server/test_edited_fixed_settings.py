@@ -54,7 +54,7 @@ def test_aggregator_that_rejects_the_manifest_never_counts_as_live(tmp_path):
 def test_server_that_started_with_edited_rounds_adopts_the_corrected_file(tmp_path, name):
     def has_corrected_file():
         status = client.get_replica_statuses()["replica-0"]
-        return status and status.file_version.revision == 7
+        return status and status.file_revision == 7
 
     with start_array_cluster(tmp_path, TENSORS, RUN) as cluster, pullpush.Client(cluster.config.path) as client:
         wait_until(lambda: has_healthy_leader(client))

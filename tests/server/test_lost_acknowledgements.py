@@ -12,7 +12,7 @@ from pullpush.config import RunSettings
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.log_id import NO_LOG_ID
-from pullpush.protocol.messages import CommitRequest
+from pullpush.protocol.messages import Acknowledgement, CommitRequest
 from pullpush.protocol.records import Resumption
 from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator.commit import commit_record
@@ -40,7 +40,7 @@ def run_with_replica(config, scenario):
     async def run_scenario():
         replica = Replica(config, "replica-0")
         await replica._chain.load()
-        replica._follower.is_ready = True
+        replica._state.is_ready = True
         try:
             await scenario(replica)
         finally:
@@ -95,7 +95,7 @@ def test_acknowledgement_of_a_replica_that_then_loses_its_disk_does_not_make_a_m
                 restart_counts[lost_name] += 1
             holders.add(name)
             call_counts[name] += 1
-            return f"{name}-{restart_counts[name]}"
+            return Acknowledgement(f"{name}-{restart_counts[name]}")
 
     async def commit():
         log = SqliteLog(config.resolve_path("log.sqlite"))
@@ -140,6 +140,6 @@ def test_hold_that_is_delayed_past_its_release_is_not_stored(config, is_hold_fir
                 tasks.append(asyncio.create_task(handler(None, resumption)))
                 await asyncio.sleep(0.2)
         await asyncio.gather(*tasks, return_exceptions=True)
-        assert replica._follower.get_status().held_generations == ()
+        assert replica._state.get_status().held_generations == ()
 
     run_with_replica(config, deliver_during_catch_up)

@@ -10,8 +10,9 @@ import pytest
 from pullpush import Client, UnavailableError
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership import NO_BALLOT, Membership
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator.recovery import recover_run
 from pullpush.storage.replica_source import ReplicaSource
@@ -70,7 +71,7 @@ def write_replicas(config, heads):
 def test_reader_of_stopped_replicas_skips_an_orphan(config, head_round):
     write_replicas(config, [ORPHAN, RECORDS[head_round], RECORDS[head_round]])
     with Client(config.path, timeout_seconds=0) as client:
-        assert client.get_head() == RECORDS[head_round]
+        assert client.get_records(head_round, head_round) == [RECORDS[head_round]]
         assert client.get_records(4, 4) == [RECORDS[4]]
 
 
@@ -85,7 +86,10 @@ def test_leader_prefers_a_majority_to_the_log_even_if_the_orphan_answers_first(c
     log = SqliteLog(config.resolve_path("log.sqlite"))
 
     class Replicas:
-        async def collect_majority(self, *arguments):
+        ballot = NO_BALLOT
+        promised_sets = ReplicaSets.from_record(None, config)
+
+        async def store_on_majority(self, *arguments):
             raise InterruptedError
 
     async def recover():

@@ -110,7 +110,10 @@ def test_sealed_contribution_is_included_although_its_second_upload_has_too_few_
             path = cluster.config.path
             path.write_text(path.read_text().replace("min_local_steps = 1", "min_local_steps = 8"))
             wait_until(
-                lambda: any(status and status.adopted_membership for status in client.get_replica_statuses().values())
+                lambda: any(
+                    status and status.accepted and status.accepted.membership.pacing.min_local_steps == 8
+                    for status in client.get_replica_statuses().values()
+                )
             )
             cluster.processes["aggregator-0"].kill()
             cluster.start()

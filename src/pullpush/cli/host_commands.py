@@ -46,46 +46,54 @@ def init(
     """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
     from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, list_obsolete_bundles, write_bundles
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
+    from pullpush.launcher.deploy.file_submission import submit_cluster_file
     from pullpush.launcher.initial_model import prepare_initial_model
-    from pullpush.server.stored_replicas import describe_former_hosts, read_former_hosts, read_former_revisions
 
     plan = ClusterPlan(
         servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
     )
-    is_repeated = cluster_file.exists()
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model, resume=resume)
+    submission = submit_cluster_file(config)
     bundles = write_bundles(config)
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)
-    for hosts in read_former_hosts(config):
-        print(f"{cluster_file}: {describe_former_hosts(hosts)}", file=sys.stderr)
-    if (former := read_former_revisions(config)).last_left >= 0 or former.last_returned >= 0:
+    if submission.has_moved_majority:
         print(
-            f"{cluster_file}: most replicas have changed hosts. An unfinished run that has not committed since then "
-            "waits until you stop the previous hosts' servers and copy their data directories. If those hosts are "
-            "lost, or you undid an edit whose hosts never ran, use the `pullpush resume` command that `status` shows",
+            f"{cluster_file}: most replicas have changed hosts. An unfinished run waits until you stop the previous "
+            "hosts' servers and copy their data directories. If those hosts are lost or never ran, use the `pullpush "
+            "resume` command that `status` shows",
             file=sys.stderr,
         )
     directories = {bundle.host: str(bundle.directory) for bundle in bundles if not bundle.is_second}
     second_bundles = [bundle for bundle in bundles if bundle.is_second]
     worker_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if not bundle.is_for_servers}
     server_directories = {bundle.host: str(bundle.directory) for bundle in second_bundles if bundle.is_for_servers}
+    quorum = submission.membership.quorum if submission.membership else config.quorum
     lines = [
-        f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {config.quorum}",
+        f"{cluster_file}: {len(config.servers)} servers, {config.worker_count} workers, quorum {quorum}",
         f"Wrote {len(directories)} bundles to {cluster_file.parent / BUNDLES_DIRECTORY_NAME}; "
         "copy each one to its host and run there",
         "  pullpush server cluster.toml                        (server hosts)",
         "  pullpush workers cluster.toml -- python train.py    (worker hosts)",
     ]
-    if is_repeated and config.run.quorum is None:
-        lines[0] += " (a started run keeps a higher default)"
+    if submission.membership:
+        lines.append("The run has applied this file; only a host that is new or gains a process needs its bundle")
+    elif submission.is_edit:
+        lines.append(
+            "No leader answered. A run that has started applies this edit once the server hosts have these "
+            "bundles, or when you repeat `init`"
+        )
     for host, directory in worker_directories.items():
         lines.append(f"{host} has both roles; run its workers from {directory}, as another user than its servers")
     document = {"cluster_file": str(config.path), "bundles": directories, "worker_bundles": worker_directories}
     for host, directory in server_directories.items():
         lines.append(f"{host} has both roles; run its servers from {directory}, as another user than its workers")
-    print_result(as_json, document | {"server_bundles": server_directories}, "\n".join(lines))
+    print_result(
+        as_json,
+        document | {"server_bundles": server_directories, "is_applied": submission.membership is not None},
+        "\n".join(lines),
+    )
 
 
 def check(

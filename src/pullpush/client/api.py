@@ -3,7 +3,7 @@
 import contextlib
 import operator
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from os import PathLike
 from typing import TYPE_CHECKING, Self
 
@@ -13,6 +13,7 @@ from pullpush.client.local_copy import (
     list_local_stores,
     select_stored_records,
 )
+from pullpush.client.membership import change_membership, read_membership
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
@@ -23,6 +24,7 @@ from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailed
 from pullpush.paths import parse_path
 from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
+from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
 from pullpush.storage.archive import (
@@ -249,6 +251,21 @@ class Client:
         round of those that answer, or 0 if they hold none.
         """
         resume_replicas(self._reader, round_number)
+
+    def get_membership(self) -> Membership:
+        """Returns the workers, the quorum and the servers in force, which can be newer than those of the head."""
+        return self._reader.run_read(lambda _: read_membership(self._reader.get_transport()), refresh=False)
+
+    def change_membership(self, change: Callable[[Membership], Membership]) -> Membership:
+        """Commits `change(membership)` by compare-and-swap, and returns the result. `change` must be idempotent.
+
+        Raises ConfigError, and changes nothing, if the result is invalid. After UnavailableError it may take effect.
+        """
+        transport = self._reader.get_transport()
+        try:
+            return self._reader.run_read(lambda _: change_membership(transport, change), refresh=False)
+        except RefusedError as error:
+            raise ConfigError(error.detail) from None
 
     def retry(self) -> bool:
         """Clears the run's failure, so that its workers can try the round again. Returns False if it had none."""

@@ -16,10 +16,15 @@ from pullpush.transport.client import Transport
 from pullpush.transport.credentials import read_revocations
 
 
-async def call_leader(transport: Transport, route: MessageRoute[Request, Reply], message: Request) -> Reply:
+async def call_leader(
+    transport: Transport,
+    route: MessageRoute[Request, Reply],
+    message: Request,
+    idle_seconds: float = STATUS_TIMEOUT_SECONDS,
+) -> Reply:
     """Sends `message` to every coordinator, and returns the reply of the one that leads."""
     tasks = [
-        start_task(transport.call(server.name, route, message, idle_seconds=STATUS_TIMEOUT_SECONDS))
+        start_task(transport.call(server.name, route, message, idle_seconds=idle_seconds))
         for server in transport.config.get_servers("coordinator")
     ]
     causes = []

@@ -64,7 +64,7 @@ def describe_record(record: Record) -> dict[str, Any]:
 
 def get_file_revision(record: Record) -> int:
     """Returns the `run.revision` that the run had adopted at this round, or 0 if it recorded none."""
-    return record.membership.file_version.revision if record.membership and record.membership.file_version else 0
+    return record.membership.file_version[0] if record.membership and record.membership.file_version else 0
 
 
 def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from pullpush.config import Config, RunSettings, ServerSpec, WorkerGroup
+from pullpush.file_versions import remove_listen_address
 from pullpush.protocol.roster import Roster
 
 
@@ -27,17 +28,8 @@ class Pacing(Struct, frozen=True, omit_defaults=True):
         return cls(finish_by, run.deadline_seconds, run.min_local_steps, run.pause_seconds)
 
 
-class FileVersion(NamedTuple):
-    """Orders the versions of a run's cluster file. See journal/loss-9-old-cluster-files.md."""
-
-    revision: int = 0
-    """`run.revision`, or 0 if the file has none."""
-    edited_round: int = 0
-    """The round that was open when a replica saw its file change, or 0 if it saw no change."""
-
-
 class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The workers, the quorum and the replicas."""
+    """The workers, the quorum and the servers."""
 
     site_runs: tuple[tuple[str, int], ...]
     """A site and a worker count for each run of consecutive worker indices in one site."""
@@ -45,24 +37,32 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """By worker index; empty if the cluster file gives none."""
     quorum: int
     replicas: tuple[str, ...]
-    """Their names, sorted."""
+    """The names of those that count, sorted. They follow `servers` once all of those replicas are ready."""
     has_default_quorum: bool = False
     revoked_workers: tuple[int, ...] = ()
     """Those of `run.revoked_workers`, sorted."""
     pacing: Pacing | None = None
     """Earlier releases stored none."""
-    file_version: FileVersion | None = None
-    """That of the newest cluster files that the run has adopted. Older files change nothing."""
+    file_version: tuple[int, int] | None = None
+    """Only in the records of releases up to 0.2.3. Its first value is the `run.revision` of their cluster files."""
     version: int = 0
     """Grows by one with each committed change. It is 0 in the records of releases up to 0.2.3."""
     servers: tuple[ServerSpec, ...] = ()
     """Every server with its address. Releases up to 0.2.3 stored none."""
     roster: Roster | None = None
     """Releases up to 0.2.3 stored none."""
+    leaving_replicas: tuple[ServerSpec, ...] = ()
+    """Those that the operator has removed, and that the newest record may still count."""
+    authority: str = ""
+    """See `ServerList.authority`."""
+    generation: int = 0
+    """The highest generation of a `pullpush resume` so far, which can give up changes as well as rounds."""
+    file_ids: tuple[str, ...] = ()
+    """The `FileVersion.id` of each version of the cluster file that was applied or superseded, oldest first."""
 
     @classmethod
     def from_config(cls, config: Config) -> "Membership":
-        """Returns the membership that a cluster file proposes."""
+        """Returns the membership of a run that starts from a cluster file."""
         run = config.run
         has_shard_sizes = config.document.workers[0].shard_sizes is not None
         return cls(
@@ -73,20 +73,23 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
             revoked_workers=tuple(sorted(config.revoked_workers)),
             has_default_quorum=run.quorum is None,
             pacing=Pacing.from_settings(run),
+            servers=tuple(map(remove_listen_address, config.document.servers)),
+            roster=Roster.from_config(config),
         )
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """Orders the committed memberships."""
+        return self.generation, self.version
 
     @property
     def worker_count(self) -> int:
         """The number of workers, revoked ones included."""
         return sum(count for _, count in self.site_runs)
 
-    def select_next_quorum(self, proposed: "Membership") -> int:
-        """Returns the quorum after adopting `proposed`. A default never falls, though its formula can."""
-        # Release 0.1.0 did not store whether a quorum is the default.
-        is_upgrade_with_workers = self.file_version is None and proposed.worker_count > self.worker_count
-        if proposed.has_default_quorum and (self.has_default_quorum or is_upgrade_with_workers):
-            return max(proposed.quorum, self.quorum)
-        return proposed.quorum
+    def list_replica_servers(self) -> tuple[str, ...]:
+        """Returns the sorted names of the replicas in `servers`."""
+        return tuple(sorted(spec.name for spec in self.servers if spec.role == "replica"))
 
     def compute_shard_checksum(self) -> int:
         """Returns a number that changes with `shard_sizes`."""
@@ -103,6 +106,27 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
         pacing = msgspec.structs.asdict(self.pacing) if self.pacing else {}
         run = msgspec.structs.replace(config.run, quorum=self.quorum, revoked_workers=None, **pacing)
         return Config(msgspec.structs.replace(config.document, run=run, workers=tuple(groups)), config.path)
+
+
+class Ballot(NamedTuple):
+    """Identifies and orders the terms of leadership. Unlike the commit log's epochs, `counter` never starts again."""
+
+    counter: int
+    epoch: int
+    token: int
+    """Random, since two commit logs can issue the same epoch."""
+
+
+NO_BALLOT = Ballot(0, 0, 0)
+
+
+class AcceptedMembership(Struct, frozen=True):
+    """Leader to replica: a membership that is committed once a majority of the replicas have acknowledged it."""
+
+    generation: int
+    """That of the rounds that the leader commits."""
+    ballot: Ballot
+    membership: Membership
 
 
 class MembershipConfig:

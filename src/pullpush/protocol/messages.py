@@ -9,8 +9,9 @@ from pullpush.config import ServerSpec
 from pullpush.protocol.batch_norm import BatchNormReport, StatisticsPlan
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.membership import FileVersion, Membership
+from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
+from pullpush.protocol.server_list import ServerList
 
 PROTOCOL_VERSION = 7
 
@@ -206,6 +207,7 @@ class PrepareRequest(Struct, frozen=True, kw_only=True):
     aggregators: list[str]
     outer_coefficients: OuterCoefficients
     rule_state: bytes
+    ballot: Ballot = NO_BALLOT
 
 
 class PrepareReply(Struct, frozen=True):
@@ -215,29 +217,21 @@ class PrepareReply(Struct, frozen=True):
     aggregate_hashes: tuple[str, ...] = ()
 
 
-class Introduction(Struct, frozen=True):
-    """Replica to replica: the position of its head, and the addresses of that round's replicas."""
-
-    position: tuple[int, int]
-    replicas: tuple[ServerSpec, ...]
-
-
 class CommitRequest(Struct, frozen=True):
     """A record, and the commit log that decided it."""
 
     record: Record
     log_id: LogId
+    ballot: Ballot = NO_BALLOT
 
 
-class HostState(Struct, frozen=True):
-    """Any server to a starting replica: what its host knows of the run's replicas."""
+class Acknowledgement(Struct, frozen=True):
+    """Replica to leader: it has stored a record, a promise or a membership."""
 
-    positions: dict[str, tuple[int, int]]
-    """By replica, listed or not: the newest position in its directory or its head marker."""
-    revision: int
-    """That of its cluster file."""
-    replicas: tuple[ServerSpec, ...]
-    """Those of its cluster file."""
+    incarnation: str
+    """Differs after a restart, in which the replica may have lost its disk."""
+    moves: tuple[ServerSpec, ...] = ()
+    """Those of its `ServerList`, which show whether another reply is from a host that was replaced."""
 
 
 class RunFailure(Struct, frozen=True):
@@ -255,13 +249,6 @@ class RunFailure(Struct, frozen=True):
     def version(self) -> tuple[int, bool]:
         """Orders the entries of one round."""
         return self.retry_count, self.is_cleared
-
-
-class AdoptedMembership(Struct, frozen=True):
-    """Leader to replica: the open round's membership, which is in no record yet. Replicas keep it in memory."""
-
-    sequence: int
-    membership: Membership
 
 
 class MembershipChange(Struct, frozen=True):
@@ -294,14 +281,14 @@ class ReplicaStatus(Struct, frozen=True):
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""
     proposed_membership: Membership | None = None
-    """What its cluster file says."""
-    file_version: FileVersion = FileVersion()
+    """What its cluster file says, until the run has a membership with servers."""
+    file_revision: int = 0
+    """The `run.revision` of its cluster file."""
+    server_list: ServerList = ServerList()
     listed_servers: tuple[ServerSpec, ...] = ()
-    """The coordinators, replicas and etcd members of its cluster file. Its own entry is the one it started with."""
-    unlisted_replicas: tuple[ServerSpec, ...] = ()
-    """The run's replicas that its cluster file lacks, and that a peer has introduced."""
-    moved_replicas: tuple[Introduction, ...] = ()
-    """The replicas that have introduced themselves at another address than its cluster file has."""
+    """The replicas and etcd members that it expects. Its own entry has the address with which it started."""
+    ready_move_count: int | None = None
+    """The `move_count` of its entry when its directory was last ready, or None if that never was."""
     marked_position: tuple[int, int] | None = None
     """The `position` of its head when it was last ready, from a file outside its data directory."""
     has_heard_peers: bool = True
@@ -309,7 +296,9 @@ class ReplicaStatus(Struct, frozen=True):
     log_id: LogId = NO_LOG_ID
     """The only commit log that it reads, and takes records from."""
     failure: RunFailure | None = None
-    adopted_membership: AdoptedMembership | None = None
+    promised: Ballot = NO_BALLOT
+    """It takes no record and no membership from a leader with a lower ballot."""
+    accepted: AcceptedMembership | None = None
 
     @property
     def head_round(self) -> int:
@@ -356,6 +345,6 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     """Estimated time to the final commit."""
     hosts: HostStates = HostStates()
     membership_problem: str | None = None
-    """Why the workers, the quorum or the replicas of the cluster file are not in force."""
+    """Why an edit of the cluster file is not in force."""
     failed_after_round: int | None = None
     """The last round of a failed run, if the leader could not confirm `head`."""

@@ -194,6 +194,11 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
         """The round number."""
         return self.commit.round
 
+    def get_move_count(self, name: str) -> int:
+        """Returns the `move_count` with which the server `name` took part in this round."""
+        servers = (*self.membership.servers, *self.membership.leaving_replicas) if self.membership else ()
+        return next((spec.move_count for spec in servers if spec.name == name), 0)
+
     @property
     def filtered(self) -> list[int]:
         """The workers of the sealed set that got no weight."""

@@ -1,17 +1,19 @@
 """What the replicas' statuses prove. Majorities are counted over the committed replica set, not a cluster file's."""
 
+import functools
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 
-from pullpush.config import Config, ServerSpec
+from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
-from pullpush.protocol.membership import Membership
-from pullpush.protocol.messages import AdoptedMembership, ReplicaStatus, RunFailure
+from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
+from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
+from pullpush.protocol.server_list import ServerList
 
-_REPLACED_PROBLEM = "answers from an outdated address; stop it there, and copy the newest bundles to every host"
+_REPLACED_PROBLEM = "answers from an outdated address; stop it there, and start it from its newest bundle"
 
 _Value = TypeVar("_Value")
 
@@ -126,20 +128,31 @@ def _find_resumption(
     return None if statuses else NO_RESUMPTION
 
 
-def _is_replaced(name: str, statuses: Mapping[str, ReplicaStatus]) -> bool:
-    """Returns whether one newer cluster file disputes the address of `name`, or as many equal ones as confirm it."""
-    addresses = {
-        sender: (spec.host, spec.port)
-        for sender, status in statuses.items()
-        for spec in status.listed_servers
-        if spec.name == name
-    }
-    if (own_address := addresses.pop(name, None)) is None:
-        return False
-    own_revision = statuses[name].file_version.revision
-    revisions = [statuses[sender].file_version.revision for sender in addresses if addresses[sender] != own_address]
-    confirming_count = len(addresses) - len(revisions)
-    return max(revisions, default=0) > own_revision or revisions.count(own_revision) >= max(confirming_count, 1)
+def _is_replaced(name: str, status: ReplicaStatus, server_list: ServerList) -> bool:
+    """Returns whether `server_list` has another address for replica `name` than the one at which it answered."""
+    return any(
+        spec.address != server_list.resolve_entry(spec).address for spec in status.listed_servers if spec.name == name
+    )
+
+
+def _list_replica_names(status: ReplicaStatus) -> set[str]:
+    return {spec.name for spec in status.listed_servers if spec.role == "replica"}
+
+
+def find_newest_accepted(
+    values: Iterable[AcceptedMembership | None], resumption: Resumption
+) -> AcceptedMembership | None:
+    """Returns the value of the latest leader, as in Paxos. One whose resumption was dropped is ignored."""
+    return max(
+        (value for value in values if value and resumption.knows_generation(value.generation)),
+        key=lambda value: (_rank_generation(value.generation, resumption), value.ballot, value.membership.version),
+        default=None,
+    )
+
+
+def _rank_generation(generation: int, resumption: Resumption) -> tuple[bool, int]:
+    """A resumption can supersede a higher generation, if neither knew of the other."""
+    return generation == resumption.generation, generation
 
 
 class ReplicaView:
@@ -148,7 +161,9 @@ class ReplicaView:
     def __init__(self, config: Config, statuses: Mapping[str, ReplicaStatus], known_head: Record | None = None) -> None:
         self._config = config
         self.statuses = dict(statuses)
-        self._replaced_names = {name for name in statuses if _is_replaced(name, statuses)}
+        lists = [status.server_list for status in statuses.values()] or [ServerList()]
+        self.server_list = functools.reduce(ServerList.merge_list, lists)
+        self._replaced_names = {name for name in statuses if _is_replaced(name, statuses[name], self.server_list)}
         """A host that was replaced cannot speak for its replacement's rounds, so these count as absent."""
         statuses = self._current_statuses = {
             name: status for name, status in statuses.items() if name not in self._replaced_names
@@ -209,15 +224,14 @@ class ReplicaView:
 
     def _is_ready(self, status: ReplicaStatus) -> bool:
         """An empty replica took its proof from its own cluster file, so that has to name the run's replicas."""
-        if status.head is None and status.proposed_membership:
-            return status.is_ready and self.replica_sets.names <= set(status.proposed_membership.replicas)
+        if status.head is None and status.listed_servers:
+            return status.is_ready and self.replica_sets.names <= _list_replica_names(status)
         return status.is_ready
 
     @property
     def listed_names(self) -> frozenset[str]:
-        """The run's replicas, and any that a replica's cluster file adds: old disks may predate their addition."""
-        proposals = (status.proposed_membership for status in self.statuses.values())
-        return self.replica_sets.names.union(*(proposal.replicas for proposal in proposals if proposal))
+        """The run's replicas, and any further one that a replica expects: old disks may predate their addition."""
+        return self.replica_sets.names.union(*map(_list_replica_names, self.statuses.values()))
 
     @property
     def resumable_round(self) -> int:
@@ -245,10 +259,23 @@ class ReplicaView:
         return frozenset().union(*(status.revoked for status in self.statuses.values()))
 
     @property
-    def adopted_membership(self) -> AdoptedMembership | None:
-        """The newest membership that a leader has sent to some replica."""
-        sent = filter(None, (status.adopted_membership for status in self.statuses.values()))
-        return max(sent, key=lambda adopted: adopted.sequence, default=None)
+    def promised(self) -> Ballot:
+        """The highest ballot that some replica has promised."""
+        return max((status.promised for status in self.valid.values()), default=NO_BALLOT)
+
+    @property
+    def accepted(self) -> AcceptedMembership | None:
+        """The newest value that a leader has sent to some replica. It may not be committed."""
+        return find_newest_accepted((status.accepted for status in self.valid.values()), self.resumption)
+
+    def find_membership(self, head: Record | None) -> Membership | None:
+        """Returns the newer of `accepted` and the membership of `head`, which outlasts a loss of the first."""
+        accepted = self.accepted
+        if not (accepted and head and head.membership):
+            return accepted.membership if accepted else head.membership if head else None
+        accepted_rank = _rank_generation(accepted.generation, self.resumption), accepted.membership.version
+        head_rank = _rank_generation(head.generation, self.resumption), head.membership.version
+        return accepted.membership if accepted_rank > head_rank else head.membership
 
     def has_majority(self, predicate: Callable[[ReplicaStatus], object] = lambda status: True) -> bool:
         """Returns whether a majority of the replicas are ready and satisfy `predicate`."""
@@ -259,7 +286,7 @@ class ReplicaView:
         return self._find_majority_value(lambda status: status.head)
 
     def find_proposed_membership(self) -> Membership | None:
-        """Returns the membership that the cluster files of a majority of the replicas agree on."""
+        """Returns the membership that the cluster files of a majority of the replicas give for the run's first one."""
         return self._find_majority_value(lambda status: status.proposed_membership)
 
     def find_failure(self, head: Record | None, logged: RunFailure | None) -> RunFailure | None:
@@ -271,33 +298,6 @@ class ReplicaView:
             key=lambda failure: failure.version,
             default=None,
         )
-
-    def check_address(self, server: ServerSpec) -> None:
-        """Raises UnavailableError if the cluster files on other hosts do not confirm the address of `server`.
-
-        A host that was replaced and boots again would otherwise act as a second server of that name.
-        """
-        revision = self._config.run.revision or 0
-        confirming_count = 0
-        disputing = []
-        for name, status in self.statuses.items():
-            listed = {spec.name: spec for spec in status.listed_servers}
-            if name not in listed or listed[name].host == server.host:
-                continue
-            if server.name not in listed:
-                # A replica leaves by a committed change instead.
-                if server.role != "replica" and status.file_version.revision >= revision:
-                    disputing.append(name)
-            elif (listed[server.name].host, listed[server.name].port) == (server.host, server.port):
-                confirming_count += 1
-            else:
-                disputing.append(name)
-        is_newest = all(0 < self.statuses[name].file_version.revision < revision for name in disputing)
-        if disputing and len(disputing) >= confirming_count + is_newest:
-            raise UnavailableError(
-                f"the cluster file of {', '.join(sorted(disputing))} has another address for {server.name} than "
-                f"{server.host}:{server.port}; stop this host if it was replaced, or else copy its file to theirs"
-            )
 
     def find_sqlite_problem(self) -> str | None:
         """Returns why a server on the SQLite log must take no part, if a replica uses etcd. Each elects a leader."""
@@ -327,16 +327,9 @@ class ReplicaView:
             f"if that is lost for good, `pullpush resume --round {self.resumable_round}` goes on without its rounds"
         )
         if extra_names := set(self.list_absent()) - self.replica_sets.names:
-            listing = [
-                name
-                for name, status in sorted(self.statuses.items())
-                if status.proposed_membership and extra_names.intersection(status.proposed_membership.replicas)
-            ]
-            return (
-                f"only the cluster file of {', '.join(listing)} lists {', '.join(sorted(extra_names))}: replace that "
-                f"file if it is outdated, or, {remedy}"
-            )
-        if unlisted := ", ".join(name for name in self.list_absent() if name not in self._config.servers):
+            return f"{', '.join(sorted(extra_names))} was added after the newest round here: start it, or, {remedy}"
+        known_names = {*self._config.servers, *(spec.name for spec in self.server_list.leaving_replicas)}
+        if unlisted := ", ".join(name for name in self.list_absent() if name not in known_names):
             return f"{unlisted} is not in {self._config.path}: list it until the run commits again, or, {remedy}"
         return remedy
 

@@ -5,14 +5,15 @@ from typing import Generic, TypeVar, get_args
 
 import msgspec
 
+from pullpush.file_versions import FileVersion
 from pullpush.protocol.log_id import LogId
+from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import (
-    AdoptedMembership,
+    Acknowledgement,
     Announcement,
     CommitRequest,
-    HostState,
-    Introduction,
     JoinReply,
+    MembershipChange,
     PrepareReply,
     PrepareRequest,
     ReducePlan,
@@ -21,6 +22,7 @@ from pullpush.protocol.messages import (
     RunStatus,
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
+from pullpush.protocol.server_list import ServerList
 
 FINISHED_TIMEOUT_SECONDS = 30.0
 """How long a coordinator holds a FINISHED request before it answers False."""
@@ -68,7 +70,7 @@ _READERS = ("coordinator", "aggregator", "replica", "operator")
 PING = MessageRoute[None, float]("ping", (*_OPERATOR, *_WORKER))
 MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
-STORED_REPLICAS = MessageRoute[None, HostState]("stored-replicas", ("replica",))
+SERVERS = MessageRoute[ServerList | None, ServerList]("servers", (*_READERS, *_WORKER))
 
 # Coordinators
 SUBSCRIBE = Route("subscribe", _WORKER)
@@ -78,6 +80,9 @@ FINISHED = MessageRoute[None, bool]("finished", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
 RETRY = MessageRoute[None, bool]("retry", _OPERATOR)
+MEMBERSHIP = MessageRoute[None, Membership]("membership", _OPERATOR)
+CHANGE_MEMBERSHIP = MessageRoute[MembershipChange, Membership]("change-membership", _OPERATOR)
+SUBMIT_FILE = MessageRoute[list[FileVersion], Membership]("submit-file", (*_OPERATOR, *_COORDINATOR))
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
 SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
 INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
@@ -97,17 +102,17 @@ CORRECTION = Route("correction", _WORKER)
 # Replicas
 INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
-COMMIT = MessageRoute[CommitRequest, str]("commit", _COORDINATOR)
+COMMIT = MessageRoute[CommitRequest, Acknowledgement]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
 RESTORE_REVOKED = MessageRoute[frozenset[int], bool]("restore-revoked", _OPERATOR)
-SET_MEMBERSHIP = MessageRoute[AdoptedMembership, bool]("set-membership", _COORDINATOR)
+PROMISE = MessageRoute[Ballot, Acknowledgement]("promise", _COORDINATOR)
+SET_MEMBERSHIP = MessageRoute[AcceptedMembership, Acknowledgement]("set-membership", _COORDINATOR)
 SET_FAILURE = MessageRoute[RunFailure, bool]("set-failure", _COORDINATOR)
 ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)
 RELEASE_HEAD = MessageRoute[Resumption, bool]("release-head", _OPERATOR)
 RESUME = MessageRoute[Resumption, bool]("resume", _OPERATOR)
-INTRODUCE = MessageRoute[Introduction, bool]("introduce", ("replica",))
 REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", _READERS)
 LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", _READERS)
 RECORDS = MessageRoute[tuple[int, int], list[Record]]("records", _READERS)

@@ -8,7 +8,7 @@ import msgspec
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import read_checked
-from pullpush.storage.host_state import list_host_state_directories, select_host_state_directory
+from pullpush.host_state import list_host_state_directories, select_host_state_directory
 
 RUN_ID_FILE_NAME = "run.id"
 LAUNCH_FILE_NAME = "launch.json"

@@ -212,15 +212,16 @@ class ReplicaSource(Source):
                     replies[name] = await self._transport.call(name, route, message)
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self.record_failure(name)
-                self._transport.reported_replicas.pop(name, None)
             if isinstance(status := replies.get(name), ReplicaStatus):
-                self._transport.reported_replicas[name] = status.unlisted_replicas
+                self._transport.known_servers.learn_list(status.server_list)
 
-        tasks: dict[str, asyncio.Task[None]] = {}
+        tasks: dict[tuple[str, object], asyncio.Task[None]] = {}
         while not (replies and is_enough(replies)):
-            # A reply can name further replicas.
-            tasks |= {name: start_task(call_replica(name)) for name in self.list_replicas() if name not in tasks}
-            if not (pending := [task for task in tasks.values() if not task.done()]):
+            # A reply can name further replicas, or another address.
+            specs = self._transport.get_replicas()
+            keys = [(name, specs[name].address) for name in self.list_replicas()]
+            tasks |= {key: start_task(call_replica(key[0])) for key in keys if key not in tasks}
+            if not (pending := [tasks[key] for key in keys if not tasks[key].done()]):
                 break
             done, _ = await asyncio.wait(pending, return_when="FIRST_COMPLETED")
             for task in done:

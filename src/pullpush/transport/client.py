@@ -1,5 +1,6 @@
 """The client side of the transport: HTTP and WebSockets over mutual TLS, addressed by server name."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
@@ -11,13 +12,16 @@ import numpy as np
 from yarl import URL
 
 from pullpush.algorithm.kernels import Bytes
+from pullpush.concurrency import race
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, UnavailableError
+from pullpush.protocol import routes
 from pullpush.protocol.messages import PROTOCOL_VERSION
 from pullpush.protocol.records import Manifest
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.transport.config_reload import watch_cluster_file
 from pullpush.transport.credentials import Identity, create_tls_context
+from pullpush.transport.known_servers import KnownServers
 from pullpush.transport.resolver import HostResolver
 from pullpush.transport.sockets import create_client_socket
 from pullpush.transport.streams import CHUNK_SIZE, Stream, iterate_chunks, read_into
@@ -29,6 +33,7 @@ MAX_MESSAGE_BYTES = 256 * 2**20
 CONNECT_TIMEOUT_SECONDS = 5.0
 MAX_WORKER_CONNECT_TIMEOUT_SECONDS = 40.0
 WEBSOCKET_PING_SECONDS = 10.0
+_RELOAD_SECONDS = 2.0
 
 
 @contextlib.contextmanager
@@ -55,11 +60,9 @@ class Transport:
     """
 
     def __init__(self, config: Config, identity: Identity) -> None:
-        self.config = config
-        self.reported_replicas: dict[str, tuple[ServerSpec, ...]] = {}
-        """The `unlisted_replicas` of each replica's newest status."""
-        self._has_response = False
         self._is_worker = identity.role == "worker"
+        self.known_servers = KnownServers(config, identity.role)
+        self._has_response = False
         self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
             ssl=create_tls_context(config, identity),
@@ -80,6 +83,11 @@ class Transport:
             timeout=aiohttp.ClientTimeout(total=None, connect=subscribe_seconds),
         )
 
+    @property
+    def config(self) -> Config:
+        """The newest valid version of the cluster file, with the servers that this process has learned."""
+        return self.known_servers.config
+
     async def close(self) -> None:
         """Closes all connections."""
         await self._session.close()
@@ -87,7 +95,7 @@ class Transport:
     async def follow_config(
         self, get_manifest: Callable[[], Manifest | None] = lambda: None, *, is_reader: bool = False
     ) -> None:
-        """Reloads the cluster file when it changes, so that workers can be added and servers replaced.
+        """Reloads the cluster file when it changes, and what `init` or another process of this host has stored.
 
         A reader may predate the run, so it adopts any valid edit until a server has answered it. So does a server
         that started with fixed settings that contradict `get_manifest()`, which therefore adopts the corrected file.
@@ -101,13 +109,28 @@ class Transport:
                 return False
             return self._has_response or not is_reader
 
-        async for config in watch_cluster_file(self.config, are_settings_fixed):
-            self.config = config
+        async def follow_cluster_file() -> None:
+            async for config in watch_cluster_file(self.known_servers.file_config, are_settings_fixed):
+                self.known_servers.reload_files(config)
+
+        async def follow_other_files() -> None:
+            while True:
+                await asyncio.sleep(_RELOAD_SECONDS)
+                self.known_servers.reload_files(self.known_servers.file_config)
+
+        await race(follow_cluster_file(), follow_other_files())
 
     def get_replicas(self) -> dict[str, ServerSpec]:
-        """Returns the replicas of the cluster file, and those of the run that it lacks, by name."""
-        reported = [spec for specs in self.reported_replicas.values() for spec in specs]
-        return {spec.name: spec for spec in (*reported, *self.config.get_servers("replica"))}
+        """Returns the listed replicas, and the removed ones that may still count, by name."""
+        leaving = self.known_servers.server_list.leaving_replicas
+        return {spec.name: spec for spec in (*leaving, *self.config.get_servers("replica"))}
+
+    async def exchange_servers(self, server: str) -> None:
+        """Learns the server list of `server`, which in turn learns this process's unless that is a worker."""
+        own_list = None if self._is_worker else self.known_servers.server_list
+        self.known_servers.learn_list(
+            await self.call(server, routes.SERVERS, own_list, idle_seconds=WEBSOCKET_PING_SECONDS)
+        )
 
     def _get_address(self, server: str, path: str) -> dict[str, Any]:
         if (spec := self.config.servers.get(server) or self.get_replicas().get(server)) is None:

@@ -17,6 +17,7 @@ from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
 from pullpush.protocol.records import AttemptId
+from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE, SUBSCRIBE_PATH
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
@@ -65,9 +66,11 @@ class Connection:
         self._subscriptions = start_task(maintain_tasks(self._list_coordinators, self._follow_coordinator))
 
     def _list_coordinators(self) -> list[str]:
-        return [server.name for server in self.transport.config.get_servers("coordinator")]
+        """Includes the addresses, so that a move ends the attempt to connect to the former host."""
+        return [f"{server.name} {server.address}" for server in self.transport.config.get_servers("coordinator")]
 
-    async def _follow_coordinator(self, name: str) -> None:
+    async def _follow_coordinator(self, name_and_address: str) -> None:
+        name = name_and_address.split()[0]
         message = await self._receive_announcements(name, SUBSCRIBE_PATH)
         while message and message.data == REPLACED_CLOSE_CODE:
             message = await self._receive_announcements(name, RECLAIM_PATH)
@@ -83,7 +86,10 @@ class Connection:
         """Returns the message that ended the subscription, or None if the connection failed."""
         try:
             async with self.transport.subscribe(name, path) as websocket, self._send_classes(websocket):
-                while (message := await websocket.receive()).type == WSMsgType.BINARY:
+                while (message := await websocket.receive()).type in (WSMsgType.BINARY, WSMsgType.TEXT):
+                    if message.type == WSMsgType.TEXT:
+                        self.transport.known_servers.learn_list(msgspec.json.decode(message.data, type=ServerList))
+                        continue
                     announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
                     self._leaders.pop(name, None)
                     if announcement:

@@ -8,7 +8,7 @@ from pathlib import Path
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
-from pullpush.storage.host_state import select_host_state_directory
+from pullpush.host_state import select_host_state_directory
 
 CLUSTER_FILE_VARIABLE = "PULLPUSH_CLUSTER_FILE"
 WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"

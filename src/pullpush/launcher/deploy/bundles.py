@@ -2,7 +2,6 @@
 
 import contextlib
 import filecmp
-import itertools
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable
@@ -16,14 +15,8 @@ from msgspec.structs import replace
 from pullpush import files
 from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
-from pullpush.launcher.local.ports import LOOPBACK
+from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES, VERSIONS_FILE_NAME, add_counters
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
-from pullpush.server.stored_replicas import (
-    FORMER_HOSTS_FILE_NAME,
-    FORMER_REVISIONS_FILE_NAME,
-    FormerRevisions,
-    read_former_hosts,
-)
 from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
@@ -130,8 +123,6 @@ def write_bundles(config: Config) -> list[Bundle]:
     source = config.credentials_directory
     _remove_outdated_certificates(config, source)
     create_credentials(config)
-    _write_former_hosts(config)
-    _write_former_revisions(config)
     if not (source / RUN_ID_FILE_NAME).exists():
         files.write_durably(source / RUN_ID_FILE_NAME, [secrets.token_hex(16).encode()], 0o600)
     files.sync_directory(config.path.parent)
@@ -140,7 +131,9 @@ def write_bundles(config: Config) -> list[Bundle]:
         config.run, credentials_directory=defaults.credentials_directory, initial_model=defaults.initial_model
     )
     model_hosts = {server.host for server in config.servers.values() if server.role in ("coordinator", "replica")}
-    document = replace(config.document, run=replace(run, revision=_assign_revision(config)))
+    document = replace(
+        config.document, run=replace(run, revision=_assign_revision(config)), servers=add_counters(config)
+    )
     # Earlier releases kept their versions only in the bundles.
     for version in (*(earlier.document for earlier in load_cluster_file_versions(config)), document):
         if (
@@ -149,7 +142,7 @@ def write_bundles(config: Config) -> list[Bundle]:
         ):
             version.save(path)
     bundles = list_bundles(config)
-    run_file_names = RUN_ID_FILE_NAME, FORMER_HOSTS_FILE_NAME, FORMER_REVISIONS_FILE_NAME
+    run_file_names = RUN_ID_FILE_NAME, VERSIONS_FILE_NAME, *EARLIER_MOVE_FILE_NAMES
     server_file_names = {name for name in run_file_names if (source / name).exists()}
     for bundle in bundles:
         names = bundle.credential_names | (server_file_names if bundle.is_for_servers else set())
@@ -168,50 +161,6 @@ def write_bundles(config: Config) -> list[Bundle]:
     for path in other_paths:
         _copy_file(first_path, path, 0o644)
     return bundles
-
-
-def _list_replica_hosts(config: Config) -> tuple[str, ...]:
-    return tuple(sorted({replica.host for replica in config.get_servers("replica")}))
-
-
-def _write_former_hosts(config: Config) -> None:
-    """Records the replica hosts that the run has left, since only their disks show whether it started there."""
-    path = config.credentials_directory / FORMER_HOSTS_FILE_NAME
-    entries = set(map(_list_replica_hosts, load_cluster_file_versions(config)))
-    if not entries and path.with_name(RUN_ID_FILE_NAME).exists():  # An earlier release's bundles were deleted.
-        entries.add(())
-    elif not entries and any(config.resolve_path(config.run.data_directory).glob("*/rounds/*.record")):
-        entries.add((LOOPBACK,))  # `pullpush run` started it.
-    hosts = set(_list_replica_hosts(config))
-    entries = set(filter(hosts.isdisjoint, entries))
-    # A minority of the former hosts that is listed again may have missed the last rounds.
-    entries.update(entry for entry in read_former_hosts(config) if 2 * len(hosts & set(entry)) < max(len(entry), 1))
-    if entries or path.exists():
-        files.write_durably(path, [msgspec.json.encode(sorted(entries))], 0o600)
-
-
-def _has_left_majority(earlier: Config, later: Config) -> bool:
-    """Returns whether `earlier` can commit a round on hosts that have no replica in `later`."""
-    hosts = [replica.host for replica in earlier.get_servers("replica")]
-    left_hosts = [host for host in hosts if host not in _list_replica_hosts(later)]
-    return 2 * len(left_hosts) > len(hosts) and len(set(left_hosts)) >= min(len(set(hosts)), 2)
-
-
-def _write_former_revisions(config: Config) -> None:
-    """Records under which revisions a head may be older than the rounds on hosts that the run has left."""
-    versions = load_cluster_file_versions(config)
-    current_hosts = set(_list_replica_hosts(config))
-    left = [version.run.revision or 0 for version in versions if _has_left_majority(version, config)]
-    returned = {
-        earlier.run.revision or 0
-        for earlier, later in itertools.combinations(versions, 2)
-        if current_hosts.intersection(_list_replica_hosts(earlier)).difference(_list_replica_hosts(later))
-        and (_has_left_majority(earlier, later) or _has_left_majority(later, config))
-    }
-    former = FormerRevisions(max(left, default=-1), max(returned, default=-1))
-    path = config.credentials_directory / FORMER_REVISIONS_FILE_NAME
-    if former != FormerRevisions() or path.exists():
-        files.write_durably(path, [msgspec.json.encode(former)], 0o600)
 
 
 def load_cluster_file_versions(config: Config) -> list[Config]:

@@ -10,6 +10,7 @@ from pathlib import Path
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
+from pullpush.host_state import list_host_state_directories
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
@@ -35,7 +36,6 @@ from pullpush.launcher.topology import (
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
 from pullpush.storage.data_origin import check_run_id
-from pullpush.storage.host_state import list_host_state_directories
 from pullpush.transport.credentials import AUTHORITY, Identity, get_credentials_path
 from pullpush.transport.sockets import create_listener
 from pullpush.worker.environment import FALLBACK_DIRECTORY_NAME, select_worker_state_directory

@@ -97,6 +97,7 @@ class CoordinatorLink:
                 await asyncio.sleep(_RESUMPTION_POLL_SECONDS)
                 continue
             try:
+                await self._transport.exchange_servers(name)
                 idle_seconds = 2 * routes.FINISHED_TIMEOUT_SECONDS
                 if await self._transport.call(name, routes.FINISHED, None, idle_seconds=idle_seconds):
                     self.is_run_finished = True

@@ -8,26 +8,26 @@ from pullpush.errors import UnavailableError
 from pullpush.inspection.server_health import ServerHealth
 from pullpush.launcher.etcd.eviction import list_peer_urls
 from pullpush.launcher.etcd.gateway import EtcdGateway
-from pullpush.protocol.membership import FileVersion
 from pullpush.protocol.replica_view import ReplicaView
 
 
 def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
     """Yields each difference between `config`, the committed membership and the members that etcd reports."""
-    head = ReplicaView(config, health.replicas).newest_head
+    view = ReplicaView(config, health.replicas)
+    head = view.newest_head
+    entries = {(spec.name, spec.address) for spec in config.servers.values()}
+    if view.server_list.servers:
+        differing = entries ^ {
+            (spec.name, view.server_list.resolve_entry(spec).address) for spec in view.server_list.servers
+        }
+        if names := ", ".join(sorted({name for name, _ in differing})):
+            yield f"the run's membership differs from {config.path} in {names}; run `pullpush init`"
     membership = head.membership if head else None
     if membership and set(membership.replicas) != {server.name for server in config.get_servers("replica")}:
         yield f"the run stores its rounds on {', '.join(membership.replicas)}, not on the replicas of {config.path}"
     if head and head.commit.is_final:
         return
     listed_urls = list_peer_urls(config.servers.values())
-    revision = ((membership and membership.file_version) or FileVersion()).revision
-    if names := sorted(
-        name
-        for name, status in health.replicas.items()
-        if status.file_version.revision >= revision and list_peer_urls(status.listed_servers) != listed_urls
-    ):
-        yield f"the cluster file in force, on {', '.join(names)}, lists other etcd members; copy the bundles"
     voter_sets = {
         _read_voter_urls(config, member.name)
         for member in config.get_servers("etcd")

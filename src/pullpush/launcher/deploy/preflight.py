@@ -30,7 +30,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.placement import choose_slice_count
-from pullpush.server.stored_replicas import FORMER_HOSTS_PROBLEM
+from pullpush.server.replica.currency import FORMER_HOSTS_PROBLEM
 from pullpush.storage.model_file import load_initial_model
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
@@ -119,7 +119,8 @@ def check_placement(
     config: Config, revoked: Collection[int] = (), committed: Membership | None = None
 ) -> list[Finding]:
     """Reports hosts with both roles, and what the loss of one site would stop, which takes three sites to avoid."""
-    quorum = committed.select_next_quorum(Membership.from_config(config)) if committed else config.quorum
+    keeps_quorum = config.run.quorum is None and committed and committed.has_default_quorum
+    quorum = committed.quorum if committed and keeps_quorum else config.quorum
     revoked = config.revoked_workers.union(revoked)
     site_sizes = Counter(site for index, site in enumerate(config.worker_sites) if index not in revoked)
     sites = sorted({*site_sizes, *(server.site for server in config.servers.values())})

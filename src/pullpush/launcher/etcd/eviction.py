@@ -9,18 +9,12 @@ from pullpush.protocol.replica_view import ReplicaView
 
 
 def find_unlisted_member(config: Config, view: ReplicaView, entries: Sequence[dict[str, Any]]) -> dict[str, Any] | None:
-    """Returns an entry of etcd's member list that `config` and the current files of a majority of replicas lack.
+    """Returns an entry of etcd's member list that neither `config` nor a majority of the replicas expect.
 
     A voter stays until every listed member votes, so that a move never lowers the number of failures tolerated.
     """
     listed_urls = list_peer_urls(config.servers.values())
-    versions = [status.file_version for status in view.statuses.values()]
-    if (head := view.newest_head) and head.membership and head.membership.file_version:
-        versions.append(head.membership.file_version)
-    revision = max((version.revision for version in versions), default=0)
-    if not view.has_majority(
-        lambda status: status.file_version.revision == revision and list_peer_urls(status.listed_servers) == listed_urls
-    ):
+    if not view.has_majority(lambda status: list_peer_urls(status.listed_servers) == listed_urls):
         return None
     has_every_voter = listed_urls <= {entry["peerURLs"][0] for entry in entries if not entry.get("isLearner")}
     unlisted_entries = (entry for entry in entries if entry["peerURLs"][0] not in listed_urls)

@@ -56,8 +56,10 @@ from pullpush.launcher.etcd.start_condition import (
     read_replica_view,
 )
 from pullpush.logs import log_event
+from pullpush.protocol.server_list import check_address
 from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.credentials import Identity
+from pullpush.transport.known_servers import load_known_config
 from pullpush.transport.sockets import create_listener
 
 MIN_FREE_BYTES = 256 * 2**20
@@ -197,11 +199,12 @@ class EtcdMember:
         with serve_waiting_state(self.config, self.spec, state) as server:
             while not self._directory.reset_path.exists():
                 with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
-                    self.config = Config.load(self.config.path)
+                    self.config = load_known_config(self.config.path, "etcd")
                 try:
                     if peer := self._find_quorum_peer():
                         self._check_instance(state)
-                        read_replica_view(self.config, self.spec).check_address(self.spec)
+                        read_replica_view(self.config, self.spec)
+                        self._check_address()
                         return self._prepare_learner(peer)
                     self._propose_start()
                 except PullPushError as error:
@@ -211,10 +214,12 @@ class EtcdMember:
                 delay_seconds = min(1.05 * delay_seconds, HEALTHY_POLL_SECONDS)
         return None
 
+    def _check_address(self) -> None:
+        """Raises UnavailableError if this member was moved or removed, as of the replicas' last answers."""
+        check_address(load_known_config(self.config.path, "etcd"), self.spec)
+
     def _check_instance(self, state: WaitingState) -> None:
-        """Raises UnavailableError if this member has left the cluster file, or another machine has its address."""
-        if self.spec.name not in self.config.servers:
-            raise UnavailableError(f"{self.config.path} no longer lists {self.spec.name}")
+        """Raises UnavailableError if another machine has this member's address."""
         if read_waiting_states(self._gateway, [self.spec]).get(self.spec.name, state) != state:
             raise UnavailableError(
                 f"another {self.spec.name} answers at {get_peer_url(self.spec)}; stop this replaced host"
@@ -231,7 +236,7 @@ class EtcdMember:
         if not is_resumed(view):
             check_replicas_agree(view)
         check_members_agree(view, self.config)
-        view.check_address(self.spec)
+        self._check_address()
         if is_resumed(view):
             return self._reset_if_first(states)
         if unresponsive_names := [member.name for member in members if member.name not in states]:

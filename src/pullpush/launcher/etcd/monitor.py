@@ -15,6 +15,7 @@ from pullpush.launcher.etcd.rendezvous import read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
 from pullpush.logs import log_event
 from pullpush.protocol.log_id import LogId
+from pullpush.transport.known_servers import load_known_config
 
 POLL_SECONDS = 0.1
 HEALTHY_POLL_SECONDS = 2.0
@@ -64,7 +65,7 @@ class EtcdMonitor:
             if self._directory.reset_path.exists():
                 return "`pullpush reset-etcd` was run"
             with contextlib.suppress(ConfigError):  # As in every server, an invalid edit is ignored.
-                self._config = Config.load(self._config.path)
+                self._config = load_known_config(self._config.path, "etcd")
             is_voting = self._gateway.is_voting(self._member)
             with contextlib.suppress(UnavailableError):  # Among others, etcd refuses to promote a learner that lags.
                 if is_voting:
@@ -96,7 +97,7 @@ class EtcdMonitor:
             return f"its database is damaged: {damage}"
         if entry := find_unlisted_member(self._config, view, self._gateway.list_members(self._member)):
             self._gateway.call(self._member, "cluster/member/remove", {"ID": entry["ID"]})
-            log_event(f"removed {entry['peerURLs'][0]}, which has left the cluster file", server=self._member.name)
+            log_event(f"removed {entry['peerURLs'][0]}, which has left the run", server=self._member.name)
         return None
 
     def _is_replaced(self, newest_id: LogId) -> bool:

@@ -1,9 +1,10 @@
 """The condition on the replicas under which etcd members without a quorum may start."""
 
 import asyncio
+import contextlib
 
 from pullpush.config import Config, ServerSpec
-from pullpush.errors import UnavailableError
+from pullpush.errors import ConfigError, UnavailableError
 from pullpush.launcher.topology import get_replica_client_identity
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.storage.replica_source import ReplicaSource
@@ -34,18 +35,18 @@ def check_replicas_agree(view: ReplicaView) -> None:
 
 
 def check_members_agree(view: ReplicaView, config: Config) -> None:
-    """Raises UnavailableError unless a majority of the replicas' cluster files list the etcd members of `config`.
+    """Raises UnavailableError unless a majority of the replicas expect the etcd members of `config`.
 
     A member whose own file lacks the others would otherwise found a second cluster.
     """
-    member_names = {member.name for member in config.get_servers("etcd")}
+    members = {(member.name, member.address) for member in config.get_servers("etcd")}
     agreeing = [
         name
         for name, status in view.statuses.items()
-        if {spec.name for spec in status.listed_servers if spec.role == "etcd"} == member_names
+        if {(spec.name, spec.address) for spec in status.listed_servers if spec.role == "etcd"} == members
     ]
     if not view.replica_sets.has_majority(agreeing):
-        raise UnavailableError(f"no majority of the replicas' cluster files lists the etcd members of {config.path}")
+        raise UnavailableError(f"no majority of the replicas expects the etcd members of {config.path}")
 
 
 def is_resumed(view: ReplicaView) -> bool:
@@ -58,9 +59,13 @@ def read_replica_view(config: Config, member: ServerSpec, *, is_outage: bool = T
 
     With `is_outage`, tells them that the log may be rolled back. Without it, waits only for a ready majority.
     """
+    own_config = config  # The bundle has the certificates of the servers that its own file lists on this host.
+    with contextlib.suppress(ConfigError):
+        own_config = Config.load(config.path)
+    identity = get_replica_client_identity(own_config, member)
 
     async def read_view() -> ReplicaView:
-        transport = Transport(config, get_replica_client_identity(config, member))
+        transport = Transport(config, identity)
         try:
             source = ReplicaSource(transport, member.site)
             if is_outage:

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
+from pullpush.file_versions import append_version, write_file_versions
 from pullpush.inspection.server_health import probe_servers
+from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
@@ -112,6 +114,7 @@ class LocalCluster:
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
+        write_file_versions(cluster.config, append_version([], document, {}))
         return cluster
 
     @classmethod
@@ -138,6 +141,7 @@ class LocalCluster:
                     EtcdDirectory(config.get_data_directory(member.name)).move_aside()
             config = Config(replace(config.document, servers=servers), config.path)
             config.document.save(config.path)
+        record_cluster_file(config)
         return cls(config, ports)
 
     def __enter__(self) -> Self:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
+from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
@@ -93,14 +94,14 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
 
 
 def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -> Config:
-    """Writes a changed `quorum` or `finish_by` to the cluster file of a run that resumes."""
+    """Writes a changed `quorum` or `finish_by` to the cluster file of a run that resumes, for its first leader."""
     has_etcd = bool(config.get_servers("etcd"))
     if options.use_etcd not in (None, has_etcd):
         raise ConfigError(f"the run in {options.directory} started with {'--etcd' if has_etcd else '--no-etcd'}")
     finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
     run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
     if run != config.run:
-        run = replace(run, revision=(run.revision or 0) + 1)
         config = Config(replace(config.document, run=run), config.path)
+        record_cluster_file(config)
         config.document.save(config.path)
     return config

@@ -17,6 +17,7 @@ from pullpush.protocol.messages import (
     ReducePlan,
 )
 from pullpush.protocol.records import Manifest
+from pullpush.protocol.server_list import ServerList
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.correction_store import CorrectionStore
 from pullpush.server.aggregator.leader_link import LeaderLink
@@ -26,7 +27,7 @@ from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.server.aggregator.uploads import Uploads
 from pullpush.server.aggregator.worker_limits import compute_aggregator_limits
-from pullpush.server.stored_replicas import serve_stored_replicas
+from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
 from pullpush.transport.service import Call, Service
@@ -52,7 +53,7 @@ class Aggregator(Service):
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
-        serve_stored_replicas(self)
+        serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
         return self._state.uploads.slicing.manifest if self._state.uploads else self._offered_manifest
@@ -117,6 +118,8 @@ class Aggregator(Service):
         previous = link.announcement
         link.announcement = order.announcement
         link.membership = order.membership or link.membership
+        if order.membership:
+            self.transport.known_servers.learn_list(ServerList.from_membership(order.membership))
         # After a change of placement, workers send their slices again.
         if previous and (previous.head, previous.placement) != (order.announcement.head, order.announcement.placement):
             self._grant_round()

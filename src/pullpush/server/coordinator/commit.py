@@ -27,17 +27,9 @@ async def commit_record(
 
     `log_id` is the id that the replicas have adopted for a log that is not registered yet.
     """
-    request = CommitRequest(record, log_id or log.registered_id)
+    request = CommitRequest(record, log_id or log.registered_id, replicas.ballot)
     await _swap_head(log, epoch, parent, record)
-    # A replica can acknowledge, lose its disk and catch up from peers that have not stored the record yet. The
-    # processes that acknowledge both before and during a pass all held the record at its start.
-    replica_sets = ReplicaSets.from_record(record, config)
-    incarnations: dict[str, str] = {}
-    while True:
-        replies = await replicas.collect_majority(replica_sets, routes.COMMIT, lambda _: request)
-        if replica_sets.has_majority([name for name in replies if replies[name] == incarnations.get(name)]):
-            return
-        incarnations |= replies
+    await replicas.store_on_majority(ReplicaSets.from_record(record, config), routes.COMMIT, request)
 
 
 async def _swap_head(log: CommitLog, epoch: int, parent: Record | None, record: Record) -> None:

@@ -45,6 +45,7 @@ class Leader:
         self.term = term
         self._replica_watch = ReplicaWatch(term, view, self._add_revoked)
         self.collector = Collector(term, subscribed, announce_to_workers)
+        term.membership_callbacks.append(self.collector.send_announcement)
         self._failure = failure
         self._is_failure_cleared = asyncio.Event()
         if failure and not failure.is_cleared:
@@ -97,8 +98,7 @@ class Leader:
         term = self.term
         run = term.run
         collector = self.collector
-        reply = None
-        while reply is None:
+        while True:
             # Seal: fix the contributions, the membership and the position in the schedule.
             await collector.wait_for_seal()
             config = term.config
@@ -122,6 +122,11 @@ class Leader:
 
             # Prepare: the aggregators sum, and a majority of the replicas derive and store the model.
             reply = await prepare_attempt(term, collector, attempt, term.get_replica_sets(membership))
+            if reply and term.begin_commit(membership):
+                break
+            if reply:
+                term.attempt_id = None
+                collector.update_placement()
         prepared_at = time.monotonic()
 
         # Commit: the log decides, and a majority of the replicas store the record.

@@ -3,10 +3,12 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import PrepareReply
+from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
@@ -44,10 +46,13 @@ async def prepare_attempt(
             await asyncio.sleep(POLL_SECONDS)
         raise UnavailableError("the change of the replicas no longer applies")
 
+    def plan_preparation(replica: str) -> PrepareRequest:
+        return replace(attempt.plan_preparation(replica), ballot=term.replicas.ballot)
+
     term.attempt_id = attempt.id
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"
     try:
-        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, attempt.plan_preparation)
+        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation)
         return await race(run_exchange(), storing, watch_links(), watch_replica_change())
     except TRANSIENT_ERRORS as error:
         _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)

@@ -8,7 +8,6 @@ import time
 from dataclasses import dataclass, field
 
 import numpy as np
-from msgspec.structs import replace
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
@@ -19,7 +18,7 @@ from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.batch_norm import create_first_state
 from pullpush.protocol.channels import CHANNELS
-from pullpush.protocol.membership import FileVersion, Membership
+from pullpush.protocol.membership import Membership
 from pullpush.protocol.records import (
     FORMAT_VERSION,
     AttemptId,
@@ -29,17 +28,19 @@ from pullpush.protocol.records import (
     Resumption,
     resolve_fixed_settings,
 )
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.server.commit_log.interface import CommitLog, DeposedError, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
+from pullpush.server.coordinator.first_membership import choose_first_membership
 from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
 from pullpush.server.coordinator.placement import choose_slice_count
-from pullpush.server.coordinator.reconfiguration import exclude_unedited_files, find_file_version
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
 from pullpush.storage.replica_source import ReplicaSource
+
+_CLAIM_TIMEOUT_SECONDS = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +55,7 @@ class RunState:
     rule_state: Floats
     revoked: frozenset[int]
     membership: Membership
+    """That of the head. Release 0.1.0 stored none, so the first one stands in."""
     resumption: Resumption
     recent_commits: list[Commit] = field(default_factory=list)
     """From the newest snapshot to the head."""
@@ -95,8 +97,11 @@ def choose_head(view: ReplicaView, logged: Record | None) -> Record | None:
 
 async def recover_run(
     config: Config, log: CommitLog, replicas: ReplicaGroup, source: ReplicaSource, epoch: int
-) -> tuple[RunState, ReplicaView]:
-    """Returns the run's state, with its head in the log and on a majority of replicas, and the replicas' statuses."""
+) -> tuple[RunState, Membership, ReplicaView]:
+    """Returns the run's state, the membership that `Term.start` must commit, and the replicas' statuses.
+
+    The head is then in the log and on a majority of replicas, and no earlier leader can commit a round or a membership.
+    """
 
     def is_conclusive(view: ReplicaView) -> bool:
         """With two records of one round, only the other replicas can tell which of them a majority holds.
@@ -105,17 +110,30 @@ async def recover_run(
         """
         attempt_ids = {status.head.commit.id for status in view.statuses.values() if status.head}
         has_rivals = len(attempt_ids) > len({attempt_id.round for attempt_id in attempt_ids})
-        has_membership = view.newest_head is not None and view.newest_head.membership is not None
-        return has_membership and view.find_proposed_membership() is not None and not has_rivals
+        membership = view.find_membership(view.newest_head) if view.newest_head else None
+        return bool(membership and membership.servers) and view.has_majority() and not has_rivals
 
-    reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked())
-    view, logged, revoked = await wait_for_future(reads)
-    if not (is_registered := is_log_registered(log, view)):
-        view = await fence_earlier_logs(log, source)
-    view = ReplicaView(config, view.statuses, logged)
-    head = choose_head(view, logged)
+    while True:
+        reads = asyncio.gather(source.read_view(is_enough=is_conclusive), log.read_head(), log.read_revoked())
+        view, logged, revoked = await wait_for_future(reads)
+        if not (is_registered := is_log_registered(log, view)):
+            view = await fence_earlier_logs(log, source)
+        view = ReplicaView(config, view.statuses, logged)
+        head = choose_head(view, logged)
+        if view.replica_sets.sets <= replicas.promised_sets.sets:
+            break
+        try:  # Only statuses from after the promises have everything that an earlier leader can commit.
+            await asyncio.wait_for(replicas.claim_ballot(view, epoch), _CLAIM_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"waiting for a majority of replicas: {'; '.join(replicas.errors.values())}"
+            ) from None
+    if not ReplicaSets.from_record(head, config).sets <= view.replica_sets.sets:
+        raise UnavailableError("waiting for a majority of replicas to agree on the newest round")
     generation = view.resumption.generation
-    membership = head.membership if head and head.membership else _choose_first_membership(view, head)
+    membership = view.find_membership(head) if head else None
+    if membership is None or not membership.servers:
+        membership = choose_first_membership(config, view, head)
     if head is None:
         _check_newest_revision(config, view)
         first_record = head = await asyncio.to_thread(_create_first_record, config, membership, epoch, generation)
@@ -148,41 +166,22 @@ async def recover_run(
         head=head,
         rule_state=rule_state,
         revoked=view.revoked.union(revoked, head.revoked, membership.revoked_workers),
-        membership=membership,
+        membership=head.membership or membership,
         resumption=view.resumption,
     )
     for record in (*await source.read_records(slicing.get_snapshot_round(head.round), head.round - 1), head):
         run.advance_head(record, rule_state)
-    return run, view
+    return run, membership, view
 
 
 def _check_newest_revision(config: Config, view: ReplicaView) -> None:
     """Raises UnavailableError if a replica has a newer bundle, since round 0 fixes the settings of `config`."""
-    newest_revision = max(status.file_version.revision for status in view.statuses.values())
+    newest_revision = max(status.file_revision for status in view.statuses.values())
     if config.run.revision is not None and config.run.revision < newest_revision:
         raise UnavailableError(
             f"the leader uses {config.path} with run.revision = {config.run.revision}, but a replica has revision "
             f"{newest_revision}; copy the newest bundle to the leader's host and restart its servers"
         )
-
-
-def _choose_first_membership(view: ReplicaView, head: Record | None) -> Membership:
-    """Returns the membership of a run whose records have none yet."""
-    membership = view.find_proposed_membership()
-    proposals = [status.proposed_membership for status in view.valid.values()]
-    is_unanimous = len({proposal and replace(proposal, pacing=None) for proposal in proposals}) == 1
-    if membership is None or not is_unanimous or view.replica_sets.names != set(membership.replicas):
-        raise UnavailableError(
-            "the servers' cluster files disagree on the workers, the quorum, the replicas or the deadlines; copy "
-            "the same file to every host"
-        )
-    known_workers = [*head.earlier_nonces, *(member.worker for member in head.sealed)] if head else []
-    if (last_index := max(known_workers, default=0)) >= membership.worker_count:
-        raise ConfigError(f"the run has a worker {last_index}, which the cluster file lacks; restore its entry")
-    version = find_file_version(view, membership, FileVersion())
-    if head and membership.has_default_quorum:  # Workers that are added with the upgrade can lower the formula.
-        membership = replace(membership, quorum=max(membership.quorum, head.quorum))
-    return exclude_unedited_files(replace(membership, file_version=version))
 
 
 async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:

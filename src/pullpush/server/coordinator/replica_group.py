@@ -1,17 +1,21 @@
 """The leader's calls to the replicas, each of which needs a majority."""
 
 import asyncio
+import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Set
+from collections.abc import Callable, Hashable, Mapping, Set
 from typing import Any, TypeVar
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
 from pullpush.errors import PullPushError, RefusedError, RunFailedError
 from pullpush.protocol import routes
+from pullpush.protocol.membership import NO_BALLOT, Ballot
+from pullpush.protocol.messages import Acknowledgement
 from pullpush.protocol.records import RoundTimings
-from pullpush.protocol.replica_view import ReplicaSets
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.routes import MessageRoute, Request
+from pullpush.protocol.server_list import get_move_rank
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.transport.client import Transport
 
@@ -22,11 +26,27 @@ MAX_CALLS_IN_FLIGHT = 8
 _Reply = TypeVar("_Reply", bound=Hashable)
 
 
+def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
+    """Returns the incarnations of the replicas, without any whose move it has missed and another reply shows."""
+
+    def get_rank(name: str, reply: Acknowledgement) -> tuple[int, str, int]:
+        return next((get_move_rank(spec) for spec in reply.moves if spec.name == name), (0, "", 0))
+
+    return {
+        name: reply.incarnation
+        for name, reply in replies.items()
+        if all(get_rank(name, other) <= get_rank(name, reply) for other in replies.values())
+    }
+
+
 class ReplicaGroup:
     """Repeats a call until a majority agrees. The other replicas get a little longer to finish in the background."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        self.ballot = NO_BALLOT
+        self.promised_sets = ReplicaSets.from_names()
+        """A majority of each has promised `ballot`."""
         self.errors: dict[str, str] = {}
         """The last error of each replica whose newest call failed."""
         self.pending: set[str] = set()
@@ -44,6 +64,31 @@ class ReplicaGroup:
         """Forgets the errors of replicas that have recovered since their last call, as can happen in a pause."""
         for name in healthy_names - self.pending:
             self.errors.pop(name, None)
+
+    async def claim_ballot(self, view: ReplicaView, epoch: int) -> None:
+        """Makes a majority of `view.replica_sets` refuse every earlier leader, or raises DeposedError."""
+        self.promised_sets = ReplicaSets.from_names()
+        self.ballot = Ballot(max(view.promised, self.ballot).counter + 1, epoch, secrets.randbits(63))
+        await self.store_on_majority(view.replica_sets, routes.PROMISE, self.ballot)
+        self.promised_sets = view.replica_sets
+
+    async def store_on_majority(
+        self, replica_sets: ReplicaSets, route: MessageRoute[Request, Acknowledgement], message: Request
+    ) -> None:
+        """Returns once a majority of the replicas have held `message` at the same time.
+
+        A replica can acknowledge, lose its disk and catch up from peers that have not stored the message yet. The
+        processes that acknowledge both before and during a pass all held it at the start of that pass.
+        """
+        incarnations: dict[str, str] = {}
+        while True:
+            replies = await self.collect_majority(replica_sets, route, lambda _: message)
+            current = _remove_replaced(replies)
+            if replica_sets.has_majority([name for name in current if current[name] == incarnations.get(name)]):
+                return
+            incarnations |= current
+            if len(current) < len(replies):  # This process learns the new address from the next introduction.
+                await asyncio.sleep(RETRY_SECONDS)
 
     async def call_majority(
         self, replica_sets: ReplicaSets, route: MessageRoute[Request, _Reply], create_message: Callable[[str], Request]

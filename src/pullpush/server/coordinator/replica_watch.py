@@ -1,18 +1,14 @@
-"""The leader's periodic view of the replicas: their heads, and the membership that their cluster files propose."""
+"""The leader's periodic view of the replicas: whether they still follow it, and which of them may count."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable, Set
 
-import msgspec
-
-from pullpush.protocol import routes
-from pullpush.protocol.messages import AdoptedMembership
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.concurrency import race
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership_changes import apply_moves, plan_replica_change
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.server.commit_log.interface import DeposedError
-from pullpush.server.coordinator.reconfiguration import may_follow, plan_membership
-from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.term import Term
 
 POLL_SECONDS = 1.0
@@ -27,51 +23,43 @@ class ReplicaWatch:
         self._term = term
         self._add_revoked = add_revoked
         self.membership_problem: str | None = None
-        self._first_view = view
-        if (adopted := view.adopted_membership) and may_follow(adopted.membership, term.membership):
-            term.set_membership(adopted.membership)
-        self._update_membership(view)
+        self.view = view
 
     async def run(self) -> None:
         """Never returns. Raises DeposedError or UnavailableError once the replicas no longer support this term."""
+        await race(self._check_replicas(), self._update_servers())
+
+    async def _check_replicas(self) -> None:
         term = self._term
-        view = self._first_view
         while True:
-            await self._store_membership(view)
             await asyncio.sleep(POLL_SECONDS)
-            view = await term.source.read_view()
+            view = self.view = await term.source.read_view()
+            if view.promised > term.replicas.ballot:
+                raise DeposedError(f"a replica has a promise to the leader of epoch {view.promised.epoch}")
             if view.has_majority(lambda status: not term.knows_head(status)):
                 raise DeposedError(f"the replicas hold rounds that do not precede round {term.run.head.round + 1}")
             if not term.run.resumption.knows_generation(view.resumption.generation):
                 raise DeposedError(f"the operator resumed the run from round {max(view.resumption.last_round, 0)}")
             if view.has_majority(lambda status: status.has_dropped(term.run.generation)):
                 raise DeposedError("the replicas have dropped the `pullpush resume` that this term follows")
-            view.check_address(term.service.spec)
             self._add_revoked(view.revoked)
             term.replicas.clear_errors({name for name, status in view.ready.items() if not status.problem})
-            self._update_membership(view)
 
-    async def _store_membership(self, view: ReplicaView) -> None:
-        """Tells the replicas of a change, since a successor may not find a majority of the files that proposed it."""
-        term = self._term
-        stored = view.adopted_membership or AdoptedMembership(0, term.run.membership)
-        if term.membership == stored.membership:
-            return
-        adopted = AdoptedMembership(stored.sequence + 1, term.membership)
-        await term.check_leadership()
-        replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
-        replica_sets = term.get_replica_sets(term.run.membership)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(POLL_SECONDS):
-                await replicas.call_majority(replica_sets, routes.SET_MEMBERSHIP, lambda _: adopted)
+    async def _update_servers(self) -> None:
+        """Commits the moves that needed no majority, and lets the listed replicas count once they are ready."""
+        while True:
+            await self._term.change_membership(self._plan_servers)
+            await asyncio.sleep(POLL_SECONDS)
 
-    def _update_membership(self, view: ReplicaView) -> None:
+    def _plan_servers(self, membership: Membership) -> Membership:
         term = self._term
-        # Workers that the open round has admitted stay, but the replicas change only relative to the committed ones.
-        current = msgspec.structs.replace(term.membership, replicas=term.run.membership.replicas)
-        membership, problem = plan_membership(current, view)
+        known_servers = term.service.transport.known_servers
+        membership = apply_moves(membership, known_servers.server_list, known_servers.config)
+        if term.run.head.commit.is_final:  # No record could hand the rounds to other replicas.
+            return membership
+        record_names = ReplicaSets.from_record(term.run.head, term.config).names.union(term.voters)
+        membership, problem = plan_replica_change(membership, term.voters, record_names, self.view.ready)
         if problem and problem != self.membership_problem:
             _logger.warning("%s", problem)
         self.membership_problem = problem
-        if membership != term.membership:
-            term.set_membership(membership)
+        return membership

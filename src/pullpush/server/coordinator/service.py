@@ -8,21 +8,22 @@ import time
 from collections import Counter
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_task
-from pullpush.config import ClusterFile, Config
+from pullpush.config import Config
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
+from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.failure import recover_failure
-from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.leader import Leader
-from pullpush.server.coordinator.peer_watch import PeerWatch
-from pullpush.server.coordinator.reconfiguration import may_follow
+from pullpush.server.coordinator.membership_requests import MembershipRequests
 from pullpush.server.coordinator.recovery import RunState, recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
@@ -30,8 +31,7 @@ from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
-from pullpush.server.coordinator.worker_isolation import WorkerIsolation
-from pullpush.server.stored_replicas import serve_stored_replicas
+from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.transport.service import Call, Service
 
@@ -39,11 +39,6 @@ CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
 MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
-OUTDATED_FILE_SECONDS = 10.0
-"""Time for the operator to copy the bundles to all hosts, without a change of leader."""
-YIELD_SECONDS = 3 * LEASE_SECONDS
-YIELD_INTERVAL_SECONDS = 600.0
-ISOLATED_YIELD_INTERVAL_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -53,20 +48,13 @@ class Coordinator(Service):
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
+        self._term: Term | None = None
         self._leader: Leader | None = None
         self._manifest: Manifest | None = None
         self._log = open_commit_log(self)
         self._source = ReplicaSource(self.transport, self.spec.site)
         self._replicas = ReplicaGroup(self.transport)
-        self._watch = PeerWatch(self.transport, name)
         self._replica_view = ReplicaView(config, {})
-        self._instance_check = InstanceCheck(self)
-        self._config_error: tuple[ClusterFile, str] | None = None
-        """The cluster file with which the last recovery failed, and why."""
-        self._outdated_at = math.inf
-        """Since when at least half of the answering replicas have a newer cluster file."""
-        self._yielded_at = -math.inf
-        self._yield_reason = ""
         self._is_elected = False
         self._paused_at = math.inf
         """When a recovery that is still running counts as a pause."""
@@ -74,8 +62,9 @@ class Coordinator(Service):
         self._confirmed_at = -math.inf
         self._problem = "starting"
         self._failure: str | None = None
-        self._subscriptions = Subscriptions(lambda: self._leader)
-        self._isolation = WorkerIsolation(self, self._subscriptions.connected, lambda: self._replica_view.revoked)
+        self._subscriptions = Subscriptions(lambda: self._leader, self.transport.known_servers)
+        self._eligibility = Eligibility(self, self._log, self._subscriptions.connected, lambda: self._replica_view)
+        self._membership_requests = MembershipRequests(self, self._get_leader, self._confirm_leadership)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
@@ -83,9 +72,7 @@ class Coordinator(Service):
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.RETRY, self._handle_retry)
-        self.add_message_route(routes.SUSPECTS, self._handle_suspects)
-        self.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
-        serve_stored_replicas(self)
+        serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
         return self._leader.term.run.slicing.manifest if self._leader else self._manifest
@@ -93,9 +80,9 @@ class Coordinator(Service):
     async def run(self) -> None:
         start_task(self._read_manifest())
         await race(
-            self._watch.run(),
-            self._instance_check.run(),
-            self._isolation.run(),
+            self._eligibility.run(),
+            self._subscriptions.run(),
+            self._membership_requests.run(),
             self._poll_replicas(),
             self._run_campaigns(),
             watch_log_kind(self, self._log),
@@ -111,55 +98,23 @@ class Coordinator(Service):
                     self._manifest = (await source.read_record(0)).manifest
 
     async def _poll_replicas(self) -> None:
-        """Lets a coordinator find out that its host was replaced, or that its cluster file is outdated."""
+        """Lets a standby learn the servers, and the membership by which it admits workers."""
         source = ReplicaSource(self.transport)  # So that these calls do not queue with those of a term.
         while True:
             view = self._replica_view = await source.read_view()
-            revision = self.config.run.revision or 0
-            newer_count = sum(status.file_version.revision > revision for status in view.statuses.values())
-            is_outdated = newer_count > 0 and 2 * newer_count >= len(view.statuses)
-            self._outdated_at = min(self._outdated_at, time.monotonic()) if is_outdated else math.inf
+            membership = view.find_membership(view.newest_head)
+            is_committed = membership and membership.position == view.server_list.position
+            if is_committed and not self._term and membership != self.membership_config.membership:
+                self.membership_config.membership = membership
             await asyncio.sleep(POLL_SECONDS)
 
-    def _check_eligibility(self) -> None:
-        """Raises UnavailableError if this coordinator must leave the lead to another, for a cause of its own."""
-        self._watch.set_eligible(False)
-        self._instance_check.check_instance()
-        if not self._leader:  # A leader's ReplicaWatch checks this.
-            self._replica_view.check_address(self.spec)
-        if not self._log.is_witness and (sqlite_problem := self._replica_view.find_sqlite_problem()):
-            raise UnavailableError(sqlite_problem)
-        config = self.transport.config
-        problem = None
-        if self.name not in config.servers:
-            problem = f"{config.path} no longer lists {self.name}"
-        elif self._config_error and self._config_error[0] == config.document:
-            problem = self._config_error[1]
-        self._watch.set_eligible(problem is None)
-        if problem and self._watch.has_eligible_peer(must_answer=True):
-            raise UnavailableError(problem)
-        self._yield_to_better_peer()
-
-    def _yield_to_better_peer(self) -> None:
-        """Raises UnavailableError for YIELD_SECONDS. This coordinator stays eligible, in case no other can lead."""
-        now = time.monotonic()
-        reason = None
-        if now > max(self._outdated_at + OUTDATED_FILE_SECONDS, self._yielded_at + YIELD_INTERVAL_SECONDS):
-            reason = f"{self.config.path} has a lower run.revision than the replicas' files, so it may lack an address"
-        elif self._isolation.is_isolated and now > self._yielded_at + ISOLATED_YIELD_INTERVAL_SECONDS:
-            reason = f"a quorum of the workers reaches another coordinator, but not {self.name}"
-        if reason and self._is_elected and self._watch.has_eligible_peer(must_answer=True):
-            self._yielded_at, self._yield_reason = now, reason
-        if now < self._yielded_at + YIELD_SECONDS:
-            raise UnavailableError(self._yield_reason)
-
     async def _run_campaigns(self) -> None:
-        await self._instance_check.is_probed.wait()
+        await self._eligibility.instance_check.is_probed.wait()
         while True:
             try:
-                self._check_eligibility()
+                self._eligibility.check_eligibility(is_elected=False)
                 self._log.newest_id = self._replica_view.log_id
-                epoch = await self._log.acquire_leadership(self.name, self._watch.get_lost())
+                epoch = await self._log.acquire_leadership(self.name, self._eligibility.watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:
                     _logger.info("leading in epoch %d", epoch)
@@ -172,7 +127,6 @@ class Coordinator(Service):
                 self._problem = str(error)
             self._is_elected = False
             self._failure = None
-            self.membership_config.membership = None
             if self._leader:
                 self._leader = None
                 self._subscriptions.send_announcement()
@@ -181,7 +135,7 @@ class Coordinator(Service):
     async def _renew_lease(self, epoch: int) -> None:
         renewed_at = time.monotonic()
         while True:
-            self._check_eligibility()
+            self._eligibility.check_eligibility(is_elected=True)
             try:
                 if not await self._log.renew_leadership(epoch):
                     raise DeposedError(f"the lease of epoch {epoch} expired")
@@ -191,7 +145,7 @@ class Coordinator(Service):
                     raise
             await asyncio.sleep(RENEWAL_SECONDS)
 
-    async def _recover_run(self, epoch: int) -> tuple[RunState, ReplicaView]:
+    async def _recover_run(self, epoch: int) -> tuple[RunState, Membership, ReplicaView]:
         self._problem = "reading the head"
         while True:
             try:
@@ -205,20 +159,28 @@ class Coordinator(Service):
                 if self._problem != str(error):
                     _logger.error("%s", error)
                 self._problem = str(error)
-                self._config_error = self.transport.config.document, str(error)
+                self._eligibility.config_error = self.transport.config.document, str(error)
                 # One host's file does not fail a run that another coordinator may continue.
-                self._failure = None if self._watch.has_eligible_peer(must_answer=False) else str(error)
+                self._failure = None if self._eligibility.watch.has_eligible_peer(must_answer=False) else str(error)
                 await asyncio.sleep(1)
 
     async def _run_term(self, epoch: int) -> None:
-        run, view = await self._recover_run(epoch)
-        view.check_address(self.spec)
+        self._replicas = ReplicaGroup(self.transport)  # No two terms may share a ballot.
+        run, membership, view = await self._recover_run(epoch)
         self._failure = None
-        self._config_error = None
+        self._eligibility.config_error = None
         term = Term(service=self, log=self._log, replicas=self._replicas, source=self._source, epoch=epoch, run=run)
-        failure = await recover_failure(term, view)
-        self._leader = Leader(term, view, failure, self._subscriptions.connected, self._subscriptions.send_announcement)
-        await self._leader.run()
+        self._term = term
+        try:
+            await term.start(membership)
+            await self._membership_requests.apply_own_file(term)
+            failure = await recover_failure(term, view)
+            subscriptions = self._subscriptions
+            self._leader = Leader(term, view, failure, subscriptions.connected, subscriptions.send_announcement)
+            await self._leader.run()
+        finally:
+            term.end()
+            self._term = None
 
     def _get_leader(self) -> Leader:
         if self._leader is None:
@@ -294,7 +256,8 @@ class Coordinator(Service):
             status = await self._read_recovery_status()
             if self._is_elected and not self._leader:
                 return status
-        return await read_confirmed_status(self._get_leader())
+        status = await read_confirmed_status(self._get_leader())
+        return replace(status, membership_problem=self._membership_requests.problem or status.membership_problem)
 
     async def _read_stored_workers(self) -> tuple[Config, frozenset[int]]:
         """Returns the config with the run's membership, and the revoked workers, from the log and the replicas."""
@@ -307,10 +270,8 @@ class Coordinator(Service):
         view = self._replica_view
         head = find_newest_record([view.newest_head, None if view.is_obsolete(logged) else logged])
         revoked = view.revoked.union(logged_revoked, head.revoked if head else ())
-        if head is None or (membership := head.membership) is None:
+        if (membership := view.find_membership(head)) is None:
             return self.config, revoked.union(self.config.revoked_workers)
-        if (adopted := view.adopted_membership) and may_follow(adopted.membership, membership):
-            membership = adopted.membership
         return membership.apply_to(self.config), revoked.union(membership.revoked_workers)
 
     async def _read_recovery_status(self) -> RunStatus:
@@ -331,14 +292,6 @@ class Coordinator(Service):
             revoked=sorted(revoked),
             remaining_seconds=None,
         )
-
-    async def _handle_suspects(self, call: Call, _: None) -> set[str]:
-        return self._watch.suspects
-
-    async def _handle_subscribers(self, call: Call, _: None) -> set[int]:
-        if self.name in self._watch.suspects or not self._replica_view.has_majority():
-            raise UnavailableError(f"{self.name} could not lead its subscribers")
-        return set(self._subscriptions.connected)
 
     async def _handle_retry(self, call: Call, _: None) -> bool:
         await self._confirm_leadership()

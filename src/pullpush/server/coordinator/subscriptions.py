@@ -16,6 +16,7 @@ from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, R
 from pullpush.server.coordinator.class_votes import ClassVotes
 from pullpush.server.coordinator.leader import Leader
 from pullpush.transport.budget import Budget
+from pullpush.transport.known_servers import KnownServers
 from pullpush.transport.service import DECODING_ERRORS, Call
 
 
@@ -27,7 +28,8 @@ class _CloseFrame(NamedTuple):
 class Subscriptions:
     """One per worker: a new one ends the previous. `get_leader` returns None while this coordinator does not lead."""
 
-    def __init__(self, get_leader: Callable[[], Leader | None]) -> None:
+    def __init__(self, get_leader: Callable[[], Leader | None], known_servers: KnownServers) -> None:
+        self._known_servers = known_servers
         self._get_leader = get_leader
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
         self.connected = self._superseded.keys()
@@ -35,6 +37,14 @@ class Subscriptions:
         self._class_votes = ClassVotes()
         self._version = 0
         self._announced = Signal()
+
+    async def run(self) -> None:
+        """Sends each new server list to every worker, as a standby too. Never returns."""
+        while True:
+            sent_list = self._known_servers.server_list
+            self.send_announcement()
+            while sent_list == self._known_servers.server_list:
+                await self._known_servers.changed.wait()
 
     def send_announcement(self) -> None:
         """Sends the current announcement to every worker: nil without a leader."""
@@ -89,6 +99,7 @@ class Subscriptions:
 
     async def _send_announcements(self, worker: int, websocket: web.WebSocketResponse, budget: Budget) -> object:
         granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
+        sent_list = None
         while True:
             version = self._version
             leader = self._get_leader()
@@ -102,6 +113,9 @@ class Subscriptions:
             await websocket.send_bytes(msgspec.msgpack.encode(announcement))
             if leader and worker in leader.term.run.revoked:
                 return None
+            if (server_list := self._known_servers.server_list) != sent_list:
+                sent_list = server_list
+                await websocket.send_str(msgspec.json.encode(server_list).decode())
             while version == self._version:
                 await self._announced.wait()
 

@@ -1,11 +1,19 @@
 """What the parts of one term of leadership share."""
 
+import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
+from pullpush.concurrency import start_task
 from pullpush.config import Config
-from pullpush.protocol.membership import Membership
+from pullpush.errors import UnavailableError
+from pullpush.protocol import routes
+from pullpush.protocol.membership import AcceptedMembership, Membership
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.replica_view import ReplicaSets
+from pullpush.protocol.server_list import ServerList
 from pullpush.server.commit_log.interface import CommitLog, DeposedError
 from pullpush.server.coordinator.recovery import RunState
 from pullpush.server.coordinator.replica_group import ReplicaGroup
@@ -24,25 +32,89 @@ class Term:
     epoch: int
     run: RunState
     membership: Membership = field(init=False)
-    """That of the open round. `run.membership` is the committed one."""
+    """The committed one, which applies to the open round. `run.membership` is that of the head."""
     shard_checksum: int = field(init=False)
     """That of `membership`."""
+    voters: tuple[str, ...] = field(init=False)
+    """The replicas of the head, or of the record that is being committed."""
+    membership_callbacks: list[Callable[[], None]] = field(default_factory=list)
+    """Each is called after `membership` has changed."""
     attempt_id: str | None = None
     """The sealed attempt of the open round, if there is one."""
+    has_ended: bool = False
+    _change_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _changes: set[asyncio.Task[Membership]] = field(default_factory=set)
 
     def __post_init__(self) -> None:
-        self.set_membership(self.run.membership)
+        self.voters = self.run.membership.replicas
 
     @property
     def config(self) -> Config:
-        """The cluster file, with the membership of the open round."""
+        """The cluster file, with the committed membership."""
         return self.service.config
 
-    def set_membership(self, membership: Membership) -> None:
-        """Sets the membership of the open round, by which the coordinator also admits workers."""
-        self.membership = membership
+    async def start(self, membership: Membership) -> None:
+        """Commits the membership that the recovery found. It supersedes what a predecessor left on a minority."""
+        await self._store_membership(membership, ReplicaSets.from_record(self.run.head, self.config))
+
+    def end(self) -> None:
+        """Makes every `change_membership` raise UnavailableError. One that was writing may still take effect."""
+        self.has_ended = True
+        for task in self._changes:
+            task.cancel()
+
+    async def change_membership(self, change: Callable[[Membership], Membership]) -> Membership:
+        """Commits `change(membership)` as the next version, unless it is equal, and returns the new `membership`.
+
+        It waits while there is no majority, and goes on if the caller is cancelled. It raises what `change` raises,
+        and UnavailableError if the term ends, after which a successor may or may not have the change.
+        """
+        task = start_task(self._commit_change(change))
+        self._changes.add(task)
+        task.add_done_callback(self._changes.discard)
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise UnavailableError(f"epoch {self.epoch} has ended")
+        return task.result()
+
+    async def _commit_change(self, change: Callable[[Membership], Membership]) -> Membership:
+        async with self._change_lock:
+            if self.has_ended:
+                raise UnavailableError(f"epoch {self.epoch} has ended")
+            current = self.membership
+            # `pullpush resume` may have given up a list that other processes still have.
+            generation, version = self.service.transport.known_servers.server_list.position
+            changed = replace(change(current), generation=max(current.generation, generation, self.run.generation))
+            if changed != current or (generation, version) > current.position:
+                changed = replace(changed, version=max(current.version, version) + 1)
+                try:
+                    await self._store_membership(
+                        changed, ReplicaSets.from_names(self.run.membership.replicas, self.voters)
+                    )
+                except DeposedError as error:
+                    self.has_ended = True  # Another value with the same ballot and version would have no order.
+                    raise UnavailableError(str(error)) from None
+            return self.membership
+
+    async def _store_membership(self, membership: Membership, replica_sets: ReplicaSets) -> None:
+        accepted = AcceptedMembership(self.run.generation, self.replicas.ballot, membership)
+        replicas = ReplicaGroup(self.service.transport)  # So that these calls do not queue with those of the round.
+        await replicas.store_on_majority(replica_sets, routes.SET_MEMBERSHIP, accepted)
+        self.membership = self.service.membership_config.membership = membership
         self.shard_checksum = membership.compute_shard_checksum()
-        self.service.membership_config.membership = membership
+        self.service.transport.known_servers.learn_list(ServerList.from_membership(membership))
+        for callback in self.membership_callbacks:
+            callback()
+
+    def begin_commit(self, membership: Membership) -> bool:
+        """Returns whether a record with `membership` may be committed now, and if so makes its replicas count.
+
+        A record that changes the replicas is what hands the membership to the new ones, so it must have the newest.
+        """
+        if membership.replicas != self.voters and (membership is not self.membership or self._change_lock.locked()):
+            return False
+        self.voters = membership.replicas
+        return True
 
     def get_replica_sets(self, membership: Membership) -> ReplicaSets:
         """Returns the replicas that must store a round with `membership`."""
@@ -57,7 +129,7 @@ class Term:
         """Returns whether a replica's head is one that this term has passed or is committing."""
         if not self.run.resumption.knows_generation(status.resumption.generation):
             return False  # The operator may have given up this term's rounds.
-        if status.log_id > self.log.registered_id:
+        if status.log_id > self.log.registered_id or status.promised > self.replicas.ballot:
             return False
         if status.head is None or status.head.position < self.run.head.position:
             return True

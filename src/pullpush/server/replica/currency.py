@@ -6,12 +6,14 @@ An old or empty disk looks like a current one, so a replica's own disk proves no
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaView
 
+FORMER_HOSTS_PROBLEM = "the run may have rounds on"
 
-def find_missing_proof(view: ReplicaView, witness_head: Record | None) -> str | None:
+
+def find_missing_proof(view: ReplicaView, witness_head: Record | None, min_move_count: int = 0) -> str | None:
     """Returns None if no exposed round is newer than `view.newest_head` and `witness_head`, or else why to wait.
 
     `view` includes the restarted replica itself. `witness_head` is the head of a commit log that is rolled back only
-    while every replica holds every exposed round.
+    while every replica holds every exposed round. `min_move_count` stands for moves that no entry has counted.
     """
     replica_sets = view.replica_sets
     if view.resumable_round < view.resumption.last_round:
@@ -20,12 +22,55 @@ def find_missing_proof(view: ReplicaView, witness_head: Record | None) -> str | 
         return None
     if missing_rounds := _describe_missing_rounds(view):
         return missing_rounds
-    if not view.list_absent():
+    if not view.list_absent() and not list_unproven_moves(view, min_move_count):
         return None
     # The log has each round since its last rollback, and any ready replica has those before it.
     if witness_head and replica_sets.names & view.ready.keys():
         return None
-    return describe_wait(view)
+    return describe_wait(view) if view.list_absent() else _describe_moves(view, min_move_count)
+
+
+def list_unproven_moves(view: ReplicaView, min_move_count: int = 0) -> list[str]:
+    """Returns the replicas that cannot answer for their former hosts, if those alone could hold a later round.
+
+    A replica can if the newest head was committed after its move, or if its directory was ready on its last host or
+    the one before, from which the operator has then copied it. Every replica of `view` must have answered.
+    """
+    head = view.newest_head
+    counts = {
+        spec.name: max(view.server_list.resolve_entry(spec).move_count, min_move_count)
+        for name in view.replica_sets.names
+        for spec in view.statuses[name].listed_servers
+        if spec.name == name
+    }
+    moved_names = [name for name, count in counts.items() if count > (head.get_move_count(name) if head else 0)]
+    # Round 0 waits for every replica, and no round follows the final one, so one that has stayed settles those cases.
+    if (head is None or head.commit.is_final) and len(moved_names) < len(view.replica_sets.names):
+        return []
+    names = sorted(
+        name
+        for name in moved_names
+        if (ready_count := view.statuses[name].ready_move_count) is None or ready_count < counts[name] - 1
+    )
+    return [] if view.replica_sets.intersects_every_majority(view.replica_sets.names.difference(names)) else names
+
+
+def _describe_moves(view: ReplicaView, min_move_count: int) -> str:
+    rounds = f" after round {view.newest_head.round}" if view.newest_head else ""
+    problem = (
+        f"{FORMER_HOSTS_PROBLEM} its former hosts{rounds}; stop the servers and replace the directories of "
+        f"{', '.join(list_unproven_moves(view, min_move_count))} with copies from there, or, {view.describe_remedy()}"
+    )
+    return f"{problem}; use that command also if the run committed no round there"
+
+
+def has_announced_address(view: ReplicaView, name: str) -> bool:
+    """Returns whether every peer knew the newest move of replica `name` when it answered.
+
+    From then on, no acknowledgement of that peer counts beside one of the process that `name` replaces.
+    """
+    lists = [status.server_list for status in view.valid.values()]
+    return len({tuple(spec for spec in other.moves if spec.name == name) for other in lists}) <= 1
 
 
 def describe_wait(view: ReplicaView) -> str:

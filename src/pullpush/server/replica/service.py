@@ -14,8 +14,9 @@ from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, pin_path
 from pullpush.protocol import routes
 from pullpush.protocol.log_id import LogId
+from pullpush.protocol.membership import AcceptedMembership, Ballot
 from pullpush.protocol.messages import (
-    AdoptedMembership,
+    Acknowledgement,
     CommitRequest,
     PrepareReply,
     PrepareRequest,
@@ -23,12 +24,14 @@ from pullpush.protocol.messages import (
     RunFailure,
 )
 from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumption, RoundTimings
+from pullpush.protocol.server_list import check_address
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
-from pullpush.server.replica.follower import SYNC_SECONDS, Follower
+from pullpush.server.replica.follower import Follower
 from pullpush.server.replica.reads import ReplicaReads
+from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
 from pullpush.server.replica.timings import copy_missing_timings
-from pullpush.server.stored_replicas import serve_stored_replicas
+from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.replica_source import ReplicaSource
@@ -49,12 +52,13 @@ class Replica(Service):
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
         self._log = open_commit_log(self)
-        self._follower = Follower(self, self._log)
-        self._chain = self._follower.chain
+        self._state = ReplicaState(self, self._log)
+        self._follower = Follower(self, self._log, self._state)
+        self._chain = self._state.chain
         self._store = self._chain.store
         self._is_log_confirmed = False
         self._incarnation = secrets.token_hex(8)
-        ReplicaReads(self._chain, self._follower.get_status).add_routes(self)
+        ReplicaReads(self._chain, self._state.get_status).add_routes(self)
         self.add_message_route(routes.REPLICA_STATUS, self._handle_status)
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
         self.add_message_route(routes.INITIALIZE, self._handle_initialize)
@@ -63,13 +67,14 @@ class Replica(Service):
         self.add_message_route(routes.ADOPT_LOG, self._handle_adopt_log)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
         self.add_message_route(routes.RESTORE_REVOKED, self._handle_restore_revoked)
+        self.add_message_route(routes.PROMISE, self._handle_promise)
         self.add_message_route(routes.SET_MEMBERSHIP, self._handle_set_membership)
         self.add_message_route(routes.SET_FAILURE, self._handle_set_failure)
         self.add_message_route(routes.ADD_TIMINGS, self._handle_add_timings)
         self.add_message_route(routes.HOLD_HEAD, self._handle_hold_head)
         self.add_message_route(routes.RELEASE_HEAD, self._handle_release_head)
         self.add_message_route(routes.RESUME, self._handle_resume)
-        serve_stored_replicas(self)
+        serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
         return self._chain.slicing.manifest if self._chain.head else None
@@ -77,7 +82,7 @@ class Replica(Service):
     async def run(self) -> None:
         while not self._store.rounds_directory.is_dir():
             try:
-                await self._follower.change_chain(lambda: asyncio.to_thread(self._follower.create_store))
+                await self._state.change_chain(lambda: asyncio.to_thread(self._state.create_store))
             except UnavailableError:  # The status has the cause, such as a full disk.
                 await asyncio.sleep(SYNC_SECONDS)
         with pin_path(self._store.rounds_directory):
@@ -99,64 +104,69 @@ class Replica(Service):
 
     async def _scrub_disk(self) -> None:
         while True:
-            await self._chain.changed.wait_until(lambda: self._follower.is_ready and self._chain.head)
+            await self._chain.changed.wait_until(lambda: self._state.is_ready and self._chain.head)
             last_round = self._chain.head_round
             with contextlib.suppress(OSError):
                 await self._chain.wait_for_snapshot()
-                self._follower.damage = await self._chain.source.scrub_rounds(self._chain.slicing, last_round)
+                self._state.damage = await self._chain.source.scrub_rounds(self._chain.slicing, last_round)
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
 
     async def _require_ready(self, record: Record | None) -> None:
         if record:
-            self._follower.check_record(record)
-        await self._chain.changed.wait_until(lambda: self._follower.is_ready, SYNC_SECONDS)
-        if not self._follower.is_ready or (record and record.round > self._chain.head_round + MAX_INLINE_LAG):
-            raise UnavailableError(self._follower.problem or f"catching up from round {self._chain.head_round}")
+            self._state.check_record(record)
+        await self._chain.changed.wait_until(lambda: self._state.is_ready, SYNC_SECONDS)
+        if not self._state.is_ready or (record and record.round > self._chain.head_round + MAX_INLINE_LAG):
+            raise UnavailableError(self._state.problem or f"catching up from round {self._chain.head_round}")
 
     async def _handle_status(self, call: Call, min_round: int | None) -> ReplicaStatus:
         if min_round is not None:
             await self._chain.changed.wait_until(lambda: self._chain.head_round >= min_round, SYNC_SECONDS)
-        return self._follower.get_status()
+        return self._state.get_status()
 
     async def _handle_log_outage(self, call: Call, _: None) -> ReplicaStatus:
         async with self._chain.lock:  # The status must include a record that is being stored.
             self._is_log_confirmed = False
-            self._follower.log_outage_count += 1
-            return self._follower.get_status()
+            self._state.log_outage_count += 1
+            return self._state.get_status()
 
     async def _handle_adopt_log(self, call: Call, log_id: LogId) -> bool:
-        await self._follower.adopt_log(log_id)
+        await self._state.adopt_log(log_id)
         return True
 
     async def _handle_hold_head(self, call: Call, resumption: Resumption) -> int:
         return await self._follower.hold_head(resumption)
 
     async def _handle_release_head(self, call: Call, resumption: Resumption) -> bool:
-        await self._follower.release_head(resumption)
+        await self._state.release_head(resumption)
         return True
 
     async def _handle_resume(self, call: Call, resumption: Resumption) -> bool:
-        await self._follower.resume_run(resumption)
+        await self._state.resume_run(resumption)
         _logger.warning("the operator resumes the run from round %d", max(resumption.last_round, 0))
         return True
 
     async def _handle_add_revoked(self, call: Call, workers: frozenset[int]) -> bool:
         await self._require_ready(None)
-        await self._follower.add_decisions(workers, NO_RESUMPTION)
+        await self._state.add_decisions(workers, NO_RESUMPTION)
         return True
 
     async def _handle_restore_revoked(self, call: Call, workers: frozenset[int]) -> bool:
-        await self._follower.add_decisions(workers, NO_RESUMPTION)
+        await self._state.add_decisions(workers, NO_RESUMPTION)
         return True
 
-    async def _handle_set_membership(self, call: Call, adopted: AdoptedMembership) -> bool:
+    async def _handle_promise(self, call: Call, ballot: Ballot) -> Acknowledgement:
         await self._require_ready(None)
-        self._follower.adopt_membership(adopted)
-        return True
+        await self._state.change_chain(lambda: self._state.promise_ballot(ballot))
+        return self._create_acknowledgement()
+
+    async def _handle_set_membership(self, call: Call, accepted: AcceptedMembership) -> Acknowledgement:
+        await self._require_ready(None)
+        await self._state.accept_membership(accepted)
+        return self._create_acknowledgement()
 
     async def _handle_set_failure(self, call: Call, failure: RunFailure) -> bool:
         await self._require_ready(None)
-        await self._follower.adopt_failure(failure)
+        await self._state.adopt_failure(failure)
         return True
 
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:
@@ -178,13 +188,13 @@ class Replica(Service):
                 raise RefusedError("conflict", f"{path} differs from the leader's copy") from None
             write_snapshot(self._store, state, record.commit)
 
-        await self._follower.change_chain(lambda: asyncio.to_thread(store_initial_model))
+        await self._state.change_chain(lambda: asyncio.to_thread(store_initial_model))
         return PrepareReply(record.commit.model_hash)
 
     async def _handle_prepare(self, call: Call, request: PrepareRequest) -> PrepareReply:
         await self._require_ready(request.parent)
         if self._chain.head is None:
-            await self._follower.change_chain(lambda: self._follower.advance_chain(request.parent))
+            await self._state.change_chain(lambda: self._state.advance_chain(request.parent))
         slicing = self._chain.slicing
 
         slots = {name: asyncio.Semaphore(MAX_FETCH_COUNT) for name in request.aggregators}
@@ -200,19 +210,20 @@ class Replica(Service):
         payloads = await gather_all(map(fetch_candidate, slicing.indices))
 
         async def prepare() -> PrepareReply:
-            await self._follower.advance_chain(request.parent)
+            await self._state.promise_ballot(request.ballot)
+            await self._state.advance_chain(request.parent)
             return await self._chain.prepare_candidate(request, payloads)
 
-        return await self._follower.change_chain(prepare)
+        return await self._state.change_chain(prepare)
 
-    async def _handle_commit(self, call: Call, request: CommitRequest) -> str:
-        """Returns the incarnation, by which the leader notices a restart between two acknowledgements."""
+    async def _handle_commit(self, call: Call, request: CommitRequest) -> Acknowledgement:
         record = request.record
         await self._require_ready(record)
         await self._follower.wait_for_remote_copy(record)
 
         async def commit() -> None:
-            self._follower.check_log(request.log_id)
+            self._state.check_log(request.log_id)
+            await self._state.promise_ballot(request.ballot)
             # A paused leader may deliver a record that the log has lost since, and other replicas rely on the log.
             if not self._is_log_confirmed:
                 logged = await self._log.read_head()
@@ -222,9 +233,14 @@ class Replica(Service):
                     await self._follower.wait_for_remote_copy(logged)
                 # A lost record can only be a child of the head, so only a new head rules it out.
                 is_new_head = logged.round > self._chain.head_round
-                await self._follower.advance_chain(logged)
+                await self._state.advance_chain(logged)
                 self._is_log_confirmed = is_new_head
-            await self._follower.advance_chain(record)
+            await self._state.advance_chain(record)
 
-        await self._follower.change_chain(commit)
-        return self._incarnation
+        await self._state.change_chain(commit)
+        return self._create_acknowledgement()
+
+    def _create_acknowledgement(self) -> Acknowledgement:
+        """Raises UnavailableError if this replica has learned meanwhile that it was replaced."""
+        check_address(self.config, self.spec)
+        return Acknowledgement(self._incarnation, self.transport.known_servers.server_list.moves)

@@ -10,7 +10,7 @@ import zlib
 import msgspec
 
 from pullpush.protocol.log_id import LogId
-from pullpush.protocol.messages import AdoptedMembership
+from pullpush.server.replica.membership_register import RegisterState
 
 DESCRIPTOR_VARIABLE = "PULLPUSH_VOLATILE_STATE_FD"
 
@@ -19,7 +19,7 @@ class VolatileState(msgspec.Struct, frozen=True):
     """What a replica has acknowledged, and what a single ready peer may have missed."""
 
     log_id: LogId
-    adopted_membership: AdoptedMembership | None
+    register: RegisterState
 
 
 class VolatileStateFile:

@@ -1,0 +1,195 @@
+"""Gives the run an edit of the operator's cluster file: at once if it has a leader, and else through the bundles."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from pullpush.client.membership import CHANGE_TIMEOUT_SECONDS
+from pullpush.client.operations import call_leader
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, gather_all
+from pullpush.config import CLUSTER_FILE_NAME, Config
+from pullpush.errors import ConfigError, RefusedError, UnavailableError
+from pullpush.file_versions import (
+    FileVersion,
+    append_version,
+    get_checksum,
+    is_newest_version,
+    lock_file_versions,
+    read_file_versions,
+    write_file_versions,
+)
+from pullpush.files import create_directory
+from pullpush.protocol import routes
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership_changes import (
+    OUTDATED_FILE_PROBLEM,
+    check_change,
+    check_replica_moves,
+    plan_file_change,
+)
+from pullpush.protocol.records import Record
+from pullpush.protocol.replica_view import find_newest_record
+from pullpush.protocol.roster_changes import find_quorum_problem
+from pullpush.protocol.server_list import ServerList
+from pullpush.storage.data_origin import RUN_ID_FILE_NAME
+from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
+from pullpush.storage.store import Store
+from pullpush.transport.client import Transport
+from pullpush.transport.credentials import OPERATOR
+from pullpush.transport.known_servers import is_operator_directory
+
+_SUBMITTED_FILE_NAME = "versions.submitted"
+"""The versions that a leader may have applied, until `init` knows the outcome. No server reads it."""
+_LEADER_TIMEOUT_SECONDS = 20.0
+"""How long a failover may take while a majority of the replicas are ready."""
+
+
+class Submission(NamedTuple):
+    """The outcome of `submit_cluster_file`."""
+
+    membership: Membership | None = None
+    """The committed one, which has the edit; None if no leader confirmed that."""
+    is_edit: bool = False
+    """Whether the file differs from its previous version."""
+    has_moved_majority: bool = False
+    """Whether the edit gives most replicas another host."""
+
+
+def submit_cluster_file(config: Config) -> Submission:
+    """Records the operator's file as a version, and submits it. Raises ConfigError, and changes nothing, if refused."""
+    create_directory(config.credentials_directory, 0o700)
+    if not (config.credentials_directory / OPERATOR.file_name).exists():
+        return record_cluster_file(config)
+    if not is_operator_directory(config):
+        raise ConfigError(f"{config.credentials_directory} has no ca.key; run `pullpush init` where it was first run")
+    with lock_file_versions(config):
+        return asyncio.run(_submit_versions(config, _read_earlier_versions(config)))
+
+
+def record_cluster_file(config: Config) -> Submission:
+    """Like `submit_cluster_file` for stopped servers. The first leader that has the version applies it."""
+    with lock_file_versions(config):
+        earlier = _read_earlier_versions(config)
+        versions = append_version(earlier, config.document, {})
+        head = _find_stored_head(config)
+        _check_versions(config, versions, head, head.membership if head else None)
+        _store_versions(config, versions)
+    return _describe_submission(earlier, versions, None)
+
+
+async def _submit_versions(config: Config, earlier: list[FileVersion]) -> Submission:
+    servers = earlier[-1].document.servers if earlier else config.document.servers
+    transport = Transport(Config(replace(config.document, servers=servers), config.path), OPERATOR)
+    known = transport.known_servers
+    try:
+        view = await ReplicaSource(transport).read_view()
+        versions = append_version(earlier, config.document, known.config.servers if known.server_list.servers else {})
+        head = view.newest_head or _find_stored_head(config)
+        _check_versions(config, versions, head, view.find_membership(head), view.ready if view.has_majority() else ())
+        membership = (
+            await _call_leader(config, transport, versions) if view.has_majority() and view.newest_head else None
+        )
+        _store_versions(config, versions)
+        known.reload_files(config)
+        if membership:
+            known.learn_list(ServerList.from_membership(membership))
+        if view.statuses and not membership and known.server_list.moves:
+            await _announce_moves(transport)
+    finally:
+        await transport.close()
+    return _describe_submission(earlier, versions, membership)
+
+
+async def _call_leader(config: Config, transport: Transport, versions: list[FileVersion]) -> Membership | None:
+    """Returns None if no leader confirms. Repeating the call is safe, since the run applies each version once."""
+    write_file_versions(config, versions, _SUBMITTED_FILE_NAME)
+    deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            return await call_leader(transport, routes.SUBMIT_FILE, versions, CHANGE_TIMEOUT_SECONDS)
+        except RefusedError as error:
+            (config.credentials_directory / _SUBMITTED_FILE_NAME).unlink()
+            raise ConfigError(f"{config.path}: {error.detail}") from None
+        except UnavailableError:
+            await asyncio.sleep(5 * RETRY_SECONDS)
+    return None
+
+
+def _store_versions(config: Config, versions: Sequence[FileVersion]) -> None:
+    write_file_versions(config, versions)
+    (config.credentials_directory / _SUBMITTED_FILE_NAME).unlink(missing_ok=True)
+
+
+async def _announce_moves(transport: Transport) -> None:
+    """Tells the servers that still run, in case no server on a new host can reach them first."""
+
+    async def exchange_list(name: str) -> None:
+        with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await transport.exchange_servers(name)
+
+    await gather_all(exchange_list(name) for name, spec in transport.config.servers.items() if spec.role != "etcd")
+
+
+def _check_versions(
+    config: Config,
+    versions: Sequence[FileVersion],
+    head: Record | None,
+    membership: Membership | None,
+    ready_names: Collection[str] = (),
+) -> None:
+    """Refuses what a leader would refuse, as far as the newest known membership shows that."""
+    if not (head and membership and membership.servers):
+        return
+    try:
+        changed = plan_file_change(membership, versions, config)
+        voters = (head.membership or membership).replicas
+        check_change(membership, changed, config, voters)
+        check_replica_moves(membership, changed, voters, ready_names)
+    except RefusedError as error:
+        raise ConfigError(f"{config.path}: {error.detail}") from None
+    if get_checksum(changed.file_ids[-1]) != get_checksum(versions[-1].id):
+        raise ConfigError(f"{config.path}: {OUTDATED_FILE_PROBLEM}")
+    if problem := find_quorum_problem(membership, changed, config.algorithm, set()):
+        raise ConfigError(f"{config.path}: {problem}")
+
+
+def _find_stored_head(config: Config) -> Record | None:
+    stores = (Store(path.parent) for path in config.resolve_path(config.run.data_directory).glob("*/rounds"))
+    return find_newest_record(store.find_record(store.find_last_round()) for store in stores)
+
+
+def _read_earlier_versions(config: Config) -> list[FileVersion]:
+    """Returns the recorded versions. Releases up to 0.2.3 kept none, but their last one is in the bundles."""
+    if versions := read_file_versions(config):
+        # After an interrupted call, the next version supersedes one that the run may have applied.
+        submitted = read_file_versions(config, _SUBMITTED_FILE_NAME)
+        return submitted if submitted[: len(versions)] == versions else versions
+    bundles = []
+    for path in config.resolve_path("bundles").glob(f"*/{CLUSTER_FILE_NAME}"):
+        with contextlib.suppress(ConfigError):  # `init` replaces a damaged bundle.
+            bundles.append(Config.load(path))
+    has_run = (config.credentials_directory / RUN_ID_FILE_NAME).exists()
+    if has_run and (newest := max(bundles, key=lambda bundle: bundle.run.revision or 0, default=None)):
+        return append_version([], newest.document, newest.servers)
+    if not (has_run or _find_stored_head(config)):
+        return []
+    # Any replica may have moved, so it counts only with rounds of its own.
+    moved = {name: replace(spec, revision=1, move_count=1) for name, spec in config.servers.items()}
+    return append_version([], config.document, moved)
+
+
+def _describe_submission(
+    earlier: Sequence[FileVersion], versions: Sequence[FileVersion], membership: Membership | None
+) -> Submission:
+    document = versions[-1].document
+    if not earlier or is_newest_version(earlier, document):
+        return Submission(membership)
+    hosts = {spec.name: spec.host for spec in document.servers}
+    replicas = [spec for spec in earlier[-1].document.servers if spec.role == "replica"]
+    moved_count = sum(hosts.get(spec.name, spec.host) != spec.host for spec in replicas)
+    return Submission(membership, is_edit=True, has_moved_majority=2 * moved_count > len(replicas))

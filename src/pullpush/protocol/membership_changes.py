@@ -1,0 +1,188 @@
+"""Which changes of the membership are valid, and what follows from an edit of the cluster file. No I/O."""
+
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import asdict, replace
+
+from pullpush.config import Config, ServerSpec
+from pullpush.errors import ConfigError, RefusedError
+from pullpush.file_versions import FileVersion, get_checksum, remove_listen_address
+from pullpush.protocol.membership import Membership, Pacing
+from pullpush.protocol.replica_view import ReplicaSets
+from pullpush.protocol.roster_changes import plan_edit
+from pullpush.protocol.server_list import ServerList
+
+OUTDATED_FILE_PROBLEM = (
+    "the run has applied an edit from another directory, which this file would undo; replace the file with that "
+    "directory's, or with that of a bundle which it wrote, run `pullpush init`, and then repeat your edit"
+)
+_MOVE_REMEDY = "replace fewer servers at a time, or stop these servers first"
+
+
+def plan_file_change(committed: Membership, versions: Sequence[FileVersion], config: Config) -> Membership:
+    """Returns `committed` with the edits that `versions` have since the last one that it has applied.
+
+    A setting that was not edited keeps the run's value. Raises RefusedError if the edit is invalid, or if it started
+    from a file that another operator has replaced. `config` gives the algorithm's settings.
+    """
+    if not versions or versions[-1].id in committed.file_ids:
+        return committed
+    new_ids = tuple(version.id for version in versions if version.id not in committed.file_ids)
+    file_ids = (*committed.file_ids, *new_ids)
+    applied_checksum = get_checksum(committed.file_ids[-1]) if committed.file_ids else None
+    if get_checksum(versions[-1].id) == applied_checksum:
+        return replace(committed, file_ids=file_ids)
+    base = next((version for version in reversed(versions) if version.id in committed.file_ids), None)
+    if applied_checksum and (base is None or get_checksum(base.id) != applied_checksum):
+        raise RefusedError("outdated-file", OUTDATED_FILE_PROBLEM)
+    edited = Config(versions[-1].document, config.path)
+    proposed = Membership.from_config(edited)
+    base_names = {spec.name for spec in base.document.servers} if base else None
+    if base:
+        proposed = _keep_unedited_settings(committed, Config(base.document, config.path), edited)
+    workers = plan_edit(committed, proposed, config.algorithm)
+    changed = replace(
+        committed,
+        site_runs=workers.site_runs,
+        shard_sizes=workers.shard_sizes,
+        roster=workers.roster,
+        quorum=workers.quorum,
+        has_default_quorum=workers.has_default_quorum,
+        revoked_workers=workers.revoked_workers,
+        pacing=proposed.pacing,
+        file_ids=file_ids,
+    )
+    return _set_servers(changed, _merge_servers(committed, base_names, edited))
+
+
+def _keep_unedited_settings(committed: Membership, base: Config, edited: Config) -> Membership:
+    """Returns the membership of `edited`, with the run's value for each `[run]` key that equals that of `base`."""
+    proposed = Membership.from_config(edited)
+    old, new = asdict(Pacing.from_settings(base.run)), asdict(Pacing.from_settings(edited.run))
+    pacing = replace(committed.pacing or Pacing(), **{key: new[key] for key in new if new[key] != old[key]})
+    if base.run.quorum == edited.run.quorum and not committed.has_default_quorum:
+        proposed = replace(proposed, quorum=committed.quorum, has_default_quorum=False)
+    return replace(proposed, pacing=pacing)
+
+
+def _merge_servers(committed: Membership, base_names: Collection[str] | None, edited: Config) -> list[ServerSpec]:
+    """Returns the run's servers with the additions, removals and moves of `edited`, in the order of the file."""
+    current = {spec.name: spec for spec in committed.servers}
+    base_names = current.keys() if base_names is None else base_names
+    moves = ServerList.from_membership(committed).add_moves(edited.servers.values())
+    listed = [spec for spec in edited.servers.values() if spec.name in current or spec.name not in base_names]
+    unlisted = [spec for spec in committed.servers if spec.name not in edited.servers and spec.name not in base_names]
+    return [moves.resolve_entry(spec) for spec in (*listed, *unlisted)]
+
+
+def _set_servers(membership: Membership, servers: Sequence[ServerSpec]) -> Membership:
+    """Returns `membership` with `servers`. A removed replica keeps its address, since it may still count."""
+    names = {spec.name for spec in servers}
+    previous = (*membership.leaving_replicas, *membership.servers)
+    leaving = tuple(spec for spec in previous if spec.role == "replica" and spec.name not in names)
+    return replace(membership, servers=tuple(servers), leaving_replicas=leaving)
+
+
+def plan_operator_swap(committed: Membership, proposed: Membership) -> Membership:
+    """Returns `proposed` with the fields that only the leader sets taken from `committed`."""
+    names = "replicas", "servers", "leaving_replicas", "authority", "generation", "version", "file_ids"
+    return _set_servers(replace(proposed, **{name: getattr(committed, name) for name in names}), proposed.servers)
+
+
+def check_change(committed: Membership, changed: Membership, config: Config, voters: Collection[str]) -> None:
+    """Raises RefusedError unless `changed` may follow `committed`. `voters` are the replicas of the newest record."""
+    if changed.worker_count < committed.worker_count:
+        raise RefusedError(
+            "workers",
+            f"the change leaves {changed.worker_count} of the run's {committed.worker_count} workers; an index cannot "
+            "be removed, only drained or revoked",
+        )
+    if problem := _find_server_problem(committed, changed):
+        raise RefusedError("servers", problem)
+    voter_set = ReplicaSets.from_names(voters)
+    names = changed.list_replica_servers()
+    if names != committed.list_replica_servers() and not voter_set.has_majority(names):
+        raise RefusedError(
+            "majority",
+            f"the rounds are on {', '.join(sorted(voters))}, and the change keeps no majority of them; remove fewer "
+            "at a time, and let a round commit in between",
+        )
+    try:
+        changed.apply_to(Config(replace(config.document, servers=changed.servers), config.path))
+    except ConfigError as error:
+        raise RefusedError("malformed", str(error).removeprefix(f"{config.path}: ")) from None
+
+
+def _find_server_problem(committed: Membership, changed: Membership) -> str | None:
+    has_etcd, keeps_etcd = (any(spec.role == "etcd" for spec in other.servers) for other in (committed, changed))
+    if has_etcd != keeps_etcd:
+        return (
+            f"the run started {'with' if has_etcd else 'without'} etcd, and its commit log is fixed at round 0; export "
+            "the model and start a new run from it with `pullpush init --initial-model`. A run on one host can grow "
+            "to several only if its cluster file lists etcd members from the start"
+        )
+    current = {spec.name: spec for spec in (*committed.leaving_replicas, *committed.servers)}
+    for spec in changed.servers:
+        if (previous := current.get(spec.name, spec)).role != spec.role:
+            return f"{spec.name} has the role {previous.role}; give the {spec.role} another name"
+        if spec != previous and spec.revision <= previous.revision:
+            return f"the entry of {spec.name} changes, so it needs a revision above {previous.revision}"
+        if spec.host != previous.host and spec.move_count <= previous.move_count:
+            return f"the host of {spec.name} changes, so it needs a move_count above {previous.move_count}"
+    return None
+
+
+def _list_lost_servers(committed: Membership, changed: Membership) -> set[str]:
+    """Returns the servers that stop counting at their addresses at once. A removed replica counts until a record."""
+    addresses = {spec.name: spec.address for spec in (*changed.servers, *changed.leaving_replicas)}
+    return {spec.name for spec in committed.servers if addresses.get(spec.name) != spec.address}
+
+
+def check_replica_moves(
+    committed: Membership, changed: Membership, voters: Collection[str], ready_names: Collection[str]
+) -> None:
+    """Raises RefusedError if the change moves a ready replica without which the ready ones have no majority."""
+    lost_names = _list_lost_servers(committed, changed).intersection(voters, ready_names)
+    if lost_names and not ReplicaSets.from_names(voters).has_majority(set(ready_names) - lost_names):
+        names = ", ".join(sorted(lost_names))
+        raise RefusedError("majority", f"moving {names} would leave no majority of ready replicas; {_MOVE_REMEDY}")
+
+
+def check_leader_is_kept(committed: Membership, changed: Membership) -> None:
+    """Raises RefusedError if the change would take etcd's majority, or every coordinator, from a run with a leader."""
+    lost_names = _list_lost_servers(committed, changed)
+    members = {spec.name for spec in committed.servers if spec.role == "etcd"}
+    if not ReplicaSets.from_names(members).has_majority(members - lost_names):
+        names = ", ".join(sorted(members & lost_names))
+        raise RefusedError("majority", f"without {names}, etcd would have no majority; {_MOVE_REMEDY}")
+    if all(spec.name in lost_names for spec in committed.servers if spec.role == "coordinator"):
+        raise RefusedError("majority", f"the change keeps no coordinator at its address; {_MOVE_REMEDY}")
+
+
+def plan_replica_change(
+    membership: Membership, voters: Collection[str], record_names: Collection[str], ready_names: Collection[str]
+) -> tuple[Membership, str | None]:
+    """Returns `membership` with the replicas that the next record may have, and why those are not the listed ones.
+
+    `voters` are the replicas of the newest record, and `record_names` all that store it.
+    """
+    listed = membership.list_replica_servers()
+    problem = None
+    # A replica that missed the change would not know of the added ones, and could confirm old disks without them.
+    if set(listed) != set(voters) and (waiting := sorted(set(listed).difference(ready_names))):
+        problem = f"the replicas change once {', '.join(waiting)} can be reached and have caught up"
+    elif not ReplicaSets.from_names(voters).has_majority(listed):
+        problem = f"the run keeps its replicas {', '.join(sorted(voters))}, since no majority of them is listed"
+    leaving = tuple(spec for spec in membership.leaving_replicas if spec.name in record_names)
+    return replace(membership, replicas=tuple(sorted(voters)) if problem else listed, leaving_replicas=leaving), problem
+
+
+def apply_moves(membership: Membership, server_list: ServerList, config: Config) -> Membership:
+    """Returns `membership` with the addresses of `config`, whose servers are those of `server_list`."""
+    is_other_authority = membership.authority != server_list.authority
+
+    def select_entry(spec: ServerSpec) -> ServerSpec:
+        known = remove_listen_address(config.servers.get(spec.name, spec))
+        return known if is_other_authority or known.revision > spec.revision else spec
+
+    return replace(membership, servers=tuple(map(select_entry, membership.servers)), authority=server_list.authority)

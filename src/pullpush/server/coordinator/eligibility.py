@@ -1,0 +1,82 @@
+"""Whether a coordinator may lead, or must leave that to another for a cause of its own."""
+
+import math
+import time
+from collections.abc import Callable, Set
+
+from pullpush.concurrency import race
+from pullpush.config import ClusterFile
+from pullpush.errors import UnavailableError
+from pullpush.protocol import routes
+from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.server_list import check_address
+from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog
+from pullpush.server.coordinator.instance_check import InstanceCheck
+from pullpush.server.coordinator.peer_watch import PeerWatch
+from pullpush.server.coordinator.worker_isolation import WorkerIsolation
+from pullpush.transport.service import Call, Service
+
+YIELD_SECONDS = 3 * LEASE_SECONDS
+YIELD_INTERVAL_SECONDS = 60.0
+
+
+class Eligibility:
+    """`connected` is a live view of the subscribed workers, and `get_view` returns the newest statuses."""
+
+    def __init__(
+        self, service: Service, log: CommitLog, connected: Set[int], get_view: Callable[[], ReplicaView]
+    ) -> None:
+        self._service = service
+        self._log = log
+        self._connected = connected
+        self._get_view = get_view
+        self.watch = PeerWatch(service.transport, service.name)
+        self.instance_check = InstanceCheck(service)
+        self._isolation = WorkerIsolation(service, connected, lambda: get_view().revoked)
+        self.config_error: tuple[ClusterFile, str] | None = None
+        """The cluster file with which the last recovery failed, and why."""
+        self._yielded_at = -math.inf
+        self._yield_reason = ""
+        service.add_message_route(routes.SUSPECTS, self._handle_suspects)
+        service.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
+
+    async def run(self) -> None:
+        """Never returns."""
+        await race(self.watch.run(), self.instance_check.run(), self._isolation.run())
+
+    def check_eligibility(self, *, is_elected: bool) -> None:
+        """Raises UnavailableError if this coordinator must not lead now."""
+        config = self._service.transport.config
+        self.watch.set_eligible(False)
+        check_address(config, self._service.spec)
+        self.instance_check.check_instance()
+        if not self._log.is_witness and (sqlite_problem := self._get_view().find_sqlite_problem()):
+            raise UnavailableError(sqlite_problem)
+        problem = self.config_error[1] if self.config_error and self.config_error[0] == config.document else None
+        self.watch.set_eligible(problem is None)
+        if problem and self.watch.has_eligible_peer(must_answer=True):
+            raise UnavailableError(problem)
+        # A coordinator that yields stays eligible, in case no other can lead.
+        now = time.monotonic()
+        may_yield = is_elected and now > self._yielded_at + YIELD_INTERVAL_SECONDS
+        if may_yield and (reason := self._find_yield_reason()) and self.watch.has_eligible_peer(must_answer=True):
+            self._yielded_at, self._yield_reason = now, reason
+        if now < self._yielded_at + YIELD_SECONDS:
+            raise UnavailableError(self._yield_reason)
+
+    def _find_yield_reason(self) -> str | None:
+        config, view = self._service.config, self._get_view()
+        newest_revision = max((status.file_revision for status in view.statuses.values()), default=0)
+        if view.newest_head is None and (config.run.revision or newest_revision) < newest_revision:
+            return f"{config.path} has a lower run.revision than a replica's file, and round 0 fixes its settings"
+        if self._isolation.is_isolated:
+            return f"a quorum of the workers reaches another coordinator, but not {self._service.name}"
+        return None
+
+    async def _handle_suspects(self, call: Call, _: None) -> set[str]:
+        return self.watch.suspects
+
+    async def _handle_subscribers(self, call: Call, _: None) -> set[int]:
+        if self._service.name in self.watch.suspects or not self._get_view().has_majority():
+            raise UnavailableError(f"{self._service.name} could not lead its subscribers")
+        return set(self._connected)

@@ -1,0 +1,167 @@
+"""The operator's reads and changes of the membership, and the edits that reach a coordinator in its bundle."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable, Sequence
+
+from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.config import CLUSTER_FILE_NAME, LOOPBACK_HOST
+from pullpush.errors import ConfigError, RefusedError, UnavailableError
+from pullpush.file_versions import (
+    FileVersion,
+    append_version,
+    is_newest_version,
+    lock_file_versions,
+    read_file_versions,
+    write_file_versions,
+)
+from pullpush.protocol import routes
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership_changes import (
+    apply_moves,
+    check_change,
+    check_leader_is_kept,
+    check_replica_moves,
+    plan_file_change,
+    plan_operator_swap,
+)
+from pullpush.protocol.messages import MembershipChange
+from pullpush.protocol.roster_changes import find_quorum_problem
+from pullpush.server.coordinator.leader import Leader
+from pullpush.server.coordinator.replica_watch import POLL_SECONDS
+from pullpush.server.coordinator.term import Term
+from pullpush.transport.known_servers import is_operator_directory
+from pullpush.transport.service import Call, Service
+
+_REFUSAL_SECONDS = 5 * POLL_SECONDS
+"""A coordinator repeats a refused edit at each poll, so `status` drops a refusal that is older than this."""
+
+_logger = logging.getLogger(__name__)
+
+
+class MembershipRequests:
+    """`get_leader` raises UnavailableError on a standby, and `confirm_leadership` on a leader that was deposed."""
+
+    def __init__(
+        self, service: Service, get_leader: Callable[[], Leader], confirm_leadership: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._service = service
+        self._known_servers = service.transport.known_servers
+        self._get_leader = get_leader
+        self._confirm_leadership = confirm_leadership
+        self._problem: tuple[str, float] | None = None
+        service.add_message_route(routes.MEMBERSHIP, self._handle_read)
+        service.add_message_route(routes.CHANGE_MEMBERSHIP, self._handle_change)
+        service.add_message_route(routes.SUBMIT_FILE, self._handle_file)
+
+    @property
+    def problem(self) -> str | None:
+        """Why an edit that some coordinator has is not in force."""
+        return self._problem[0] if self._problem and time.monotonic() < self._problem[1] + _REFUSAL_SECONDS else None
+
+    async def run(self) -> None:
+        """Submits this host's version of the cluster file until the run has applied it. Never returns."""
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            with contextlib.suppress(OSError, ConfigError, *TRANSIENT_ERRORS):
+                await self._submit_own_file(self._send_versions)
+
+    async def apply_own_file(self, term: Term) -> None:
+        """Commits this host's pending edit before `term` opens a round, which may be after the former `finish_by`."""
+        with contextlib.suppress(OSError, ConfigError, RefusedError):
+            await self._submit_own_file(lambda versions: self._apply_versions(term, versions))
+
+    async def _submit_own_file(self, submit: Callable[[Sequence[FileVersion]], Awaitable[object]]) -> None:
+        known = self._known_servers
+        config = known.file_config
+        if not known.server_list.servers:
+            return
+        if known.has_pending_version:
+            with contextlib.suppress(RefusedError):  # An edit by hand may have corrected it.
+                await submit(known.versions)
+        if not known.versions or is_newest_version(known.versions, config.document):
+            return
+        # Only a run on this machine alone needs no new certificates and bundles, and so no `init`.
+        is_local = {spec.host for spec in config.servers.values()} == {LOOPBACK_HOST}
+        if not (is_local and is_operator_directory(config) and config.path.name == CLUSTER_FILE_NAME):
+            return self._report_problem(
+                f"{config.path} on {self._service.spec.host} has an edit that is ignored; edit the operator's cluster "
+                "file, and run `pullpush init`"
+            )
+        with lock_file_versions(config, should_wait=False):
+            versions = append_version(read_file_versions(config), config.document, known.config.servers)
+            await submit(versions)
+            write_file_versions(config, versions)
+        known.reload_files(known.file_config)
+
+    async def _send_versions(self, versions: Sequence[FileVersion]) -> None:
+        transport = self._service.transport
+        for spec in transport.config.get_servers("coordinator"):
+            with contextlib.suppress(UnavailableError):
+                await transport.call(spec.name, routes.SUBMIT_FILE, list(versions), idle_seconds=_REFUSAL_SECONDS)
+                return
+        raise UnavailableError("no coordinator leads the run")
+
+    async def _apply_versions(self, term: Term, versions: Sequence[FileVersion]) -> Membership:
+        """Commits an edit whose moves are in force already, or whose operator `init` could not ask the leader."""
+
+        def plan_change(membership: Membership) -> Membership:
+            membership = apply_moves(membership, self._known_servers.server_list, self._known_servers.config)
+            changed = plan_file_change(membership, versions, term.config)
+            check_change(membership, changed, term.config, term.voters)
+            if problem := find_quorum_problem(membership, changed, term.config.algorithm, set()):
+                raise RefusedError("quorum", problem)
+            return changed
+
+        try:
+            return await term.change_membership(plan_change)
+        except RefusedError as error:
+            self._report_problem(f"the edited cluster file is not in force: {error.detail}")
+            raise
+
+    def _report_problem(self, problem: str) -> None:
+        if problem != self.problem:
+            _logger.warning("%s", problem)
+        self._problem = problem, time.monotonic()
+
+    async def _handle_read(self, call: Call, _: None) -> Membership:
+        await self._confirm_leadership()
+        return self._get_leader().term.membership
+
+    async def _handle_change(self, call: Call, change: MembershipChange) -> Membership:
+        def plan_change(membership: Membership) -> Membership:
+            if membership.version != change.expected_version:
+                raise RefusedError(
+                    "outdated", f"the membership has version {membership.version}, expected {change.expected_version}"
+                )
+            return plan_operator_swap(membership, change.membership)
+
+        return await self._commit_operator_change(plan_change)
+
+    async def _handle_file(self, call: Call, versions: list[FileVersion]) -> Membership:
+        term = self._get_leader().term
+        if call.peer.role == "coordinator":
+            return await self._apply_versions(term, versions)
+        return await self._commit_operator_change(
+            lambda membership: plan_file_change(membership, versions, term.config)
+        )
+
+    async def _commit_operator_change(self, plan_change: Callable[[Membership], Membership]) -> Membership:
+        """Confirms the term first, since a refusal or an unchanged membership involves no write that would."""
+        leader = self._get_leader()
+        term = leader.term
+        _, view = await asyncio.gather(self._confirm_leadership(), term.source.read_view())
+
+        def plan_checked_change(membership: Membership) -> Membership:
+            changed = plan_change(membership)
+            check_change(membership, changed, term.config, term.voters)
+            check_replica_moves(membership, changed, term.voters, view.ready)
+            check_leader_is_kept(membership, changed)
+            live_indices = {*leader.collector.fleet.connected, *leader.collector.state.contributions}
+            if problem := find_quorum_problem(membership, changed, term.config.algorithm, live_indices):
+                raise RefusedError("quorum", problem)
+            return changed
+
+        return await term.change_membership(plan_checked_change)

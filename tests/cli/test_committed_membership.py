@@ -1,0 +1,201 @@
+"""`init` changes the membership of a started run, and every process learns the result from the servers."""
+
+import contextlib
+import shutil
+import signal
+import threading
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from msgspec.structs import replace
+
+from harness.clusters import start_array_cluster
+from pullpush import ArrayWorker, Client, ConfigError
+from pullpush.client.membership import swap_membership
+from pullpush.config import Config, RunSettings
+from pullpush.errors import RefusedError
+from pullpush.protocol import routes
+from pullpush.protocol.membership import AcceptedMembership, Ballot
+from pullpush.protocol.messages import CommitRequest, MembershipChange
+from pullpush.server.replica.membership_register import MembershipRegister
+from tests.cli.commands import run_pullpush, wait_until
+from tests.cli.test_etcd_identity import call_server, kill_roles
+from tests.cli.test_etcd_member import TENSORS, remove_disk, start_all_except
+from tests.cli.test_former_hosts import create_deployment, get_bundle, rename_hosts
+from tests.cli.test_unlisted_rounds import start_bundle
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """It is paused, since none of its workers runs."""
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9, quorum=3), worker_count=4) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.config.path, timeout_seconds=180) as client:
+        client.get_membership()
+        yield client
+
+
+def set_quorum(client, quorum):
+    return client.change_membership(lambda membership: replace(membership, quorum=quorum))
+
+
+def edit_run(path, **settings):
+    document = Config.load(path).document
+    replace(document, run=replace(document.run, **settings)).save(path)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file() and "data" not in path.parts}
+
+
+def test_swap_from_an_outdated_version_or_with_an_invalid_quorum_changes_nothing(client):
+    first = client.get_membership()
+    second = set_quorum(client, 2)
+    assert second.version == first.version + 1
+    with pytest.raises(RefusedError, match=f"expected {first.version}"):
+        client._reader.run_coroutine(
+            swap_membership(client._reader.get_transport(), MembershipChange(first.version, replace(first, quorum=4)))
+        )
+    with pytest.raises(ConfigError, match="exceeds the 4 workers"):
+        set_quorum(client, 5)
+    assert client.get_membership() == second
+
+
+@pytest.mark.parametrize("lost_name", ["replica-0", "replica-1"])
+def test_change_during_a_pause_survives_the_loss_of_the_log_and_of_one_disk(cluster, client, lost_name):
+    cluster.processes["replica-2"].kill()
+    changed = set_quorum(client, 2)
+    cluster.stop()
+    remove_disk(cluster, lost_name)
+    for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
+        path.unlink()
+    cluster.start()
+    assert client.get_membership() == changed
+    assert client.get_head().round == 0
+
+
+@pytest.mark.parametrize("is_superseded", [False, True])
+def test_value_that_a_leader_left_on_one_replica_never_displaces_what_its_successor_served(
+    cluster, client, is_superseded
+):
+    membership = client.get_membership()
+    cluster.processes["coordinator-0"].kill()
+    ballot = call_server(cluster, "replica-0", routes.REPLICA_STATUS).promised
+    cluster.processes["replica-0"].kill()
+    register = MembershipRegister(cluster.config.get_data_directory("replica-0"))
+    orphan = AcceptedMembership(0, ballot, replace(membership, quorum=1, version=membership.version + 1))
+    register.store_state(replace(register.state, accepted=orphan))
+    cluster.processes["coordinator-0"].start()
+    expected = set_quorum(client, 4) if is_superseded else client.get_membership()
+    cluster.stop()
+    cluster.start()
+    assert client.get_membership() == expected
+
+
+def test_replica_refuses_a_membership_and_a_record_from_an_earlier_leader(cluster, client):
+    membership, head = client.get_membership(), client.get_head()
+    status = wait_until(
+        lambda: (status := call_server(cluster, "replica-0", routes.REPLICA_STATUS)).accepted and status
+    )
+    kill_roles(cluster, "coordinator")
+    call_server(cluster, "replica-0", routes.PROMISE, Ballot(status.promised.counter + 1, 1, 0))
+    late = AcceptedMembership(0, status.promised, replace(membership, quorum=1, version=membership.version + 1))
+    for route, message in (
+        (routes.SET_MEMBERSHIP, late),
+        (routes.COMMIT, CommitRequest(head, status.log_id, status.promised)),
+    ):
+        with pytest.raises(RefusedError, match="has taken over"):
+            call_server(cluster, "replica-0", route, message)
+
+
+def test_edit_by_hand_of_a_stopped_local_run_applies_before_the_first_round(cluster, client):
+    cluster.stop()
+    finish_by = datetime.now(UTC) + timedelta(hours=1)
+    edit_run(cluster.config.path, quorum=2, finish_by=finish_by)
+    start_all_except(cluster)
+    membership = client.get_membership()
+    assert (membership.quorum, membership.pacing.finish_by) == (2, finish_by)
+
+
+def test_init_waits_out_a_failover(cluster, client):
+    cluster.processes["coordinator-0"].send_signal(signal.SIGSTOP)
+    edit_run(cluster.config.path, quorum=4)
+    timer = threading.Timer(4, cluster.processes["coordinator-0"].send_signal, [signal.SIGCONT])
+    timer.start()
+    assert "The run has applied this file" in run_pullpush("init", cluster.config.path).stdout
+    timer.join()
+    assert client.get_membership().quorum == 4
+
+
+def test_init_applies_an_edit_at_once_or_through_the_bundles_and_refuses_an_invalid_one(tmp_path):
+    with create_deployment(tmp_path, "127.0.0.2") as path:
+        host_directory = shutil.copytree(get_bundle(path, 2), tmp_path / "host")
+        with start_bundle(host_directory), Client(path, timeout_seconds=180) as client:
+            client.get_membership()
+            edit_run(path, deadline_seconds=7.0)
+            assert "The run has applied this file" in run_pullpush("init", path).stdout
+            membership = client.get_membership()
+            assert membership.pacing.deadline_seconds == 7
+
+            valid_text = path.read_text()
+            path.write_text(valid_text.replace("127.0.0.2", "127.0.0.3"))
+            files = read_files(path.parent)
+            assert "no majority" in run_pullpush("init", path, expected_code=2).stderr
+            assert read_files(path.parent) == files
+            assert client.get_membership() == membership
+            path.write_text(valid_text)
+
+            edit_run(host_directory / "cluster.toml", deadline_seconds=1.0)
+            wait_until(lambda: "has an edit that is ignored" in (client.get_status().membership_problem or ""))
+            assert client.get_membership() == membership
+        edit_run(path, deadline_seconds=9.0)
+        assert "No leader answered" in run_pullpush("init", path).stdout
+        shutil.copytree(get_bundle(path, 2), host_directory, dirs_exist_ok=True)
+        with start_bundle(host_directory), Client(path, timeout_seconds=180) as client:
+            assert client.get_membership().pacing.deadline_seconds == 9
+
+
+def test_worker_and_reader_follow_the_replacement_of_every_server_host(tmp_path, monkeypatch):
+    def train_round(worker):
+        number = worker.begin_round().number
+        worker.parameters += 1
+        assert worker.finish_round(500, 1.0).is_included
+        return number
+
+    def wait_for_servers(host_numbers):
+        hosts = {f"127.0.0.{number}" for number in host_numbers}
+        wait_until(lambda: reader.get_head() and {spec.host for spec in reader.config.servers.values()} == hosts)
+        run_pullpush("check", path, "--wait-seconds", 180)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path, contextlib.ExitStack() as stack:
+        worker_file = shutil.copytree(path.parent / "bundles/gpu", tmp_path / "gpu") / "cluster.toml"
+        reader_file = shutil.copytree(path.parent, tmp_path / "reader") / "cluster.toml"
+        bundle_files = read_files(worker_file.parent)
+        hosts = {}
+
+        def start_host(number):
+            hosts[number] = stack.enter_context(contextlib.ExitStack())
+            directory = shutil.copytree(get_bundle(path, number), tmp_path / f"host-{number}")
+            hosts[number].enter_context(start_bundle(directory))
+
+        for number in (2, 3, 4):
+            start_host(number)
+        with ArrayWorker(TENSORS, worker_file, index=0) as worker, Client(reader_file, timeout_seconds=180) as reader:
+            for number in (2, 3, 4):
+                train_round(worker)
+                wait_for_servers(hosts)
+                hosts.pop(number).close()
+                shutil.rmtree(tmp_path / f"host-{number}")
+                rename_hosts(path, f"127.0.0.{number}", f"127.0.0.{number + 3}")
+                start_host(number + 3)
+            wait_for_servers(hosts)
+            assert train_round(worker) == 4
+        assert read_files(worker_file.parent) == bundle_files
+        with ArrayWorker(TENSORS, worker_file, index=0) as worker, Client(reader_file, timeout_seconds=180) as reader:
+            assert train_round(worker) == 5
+            assert len(list(reader.verify())) == 6
