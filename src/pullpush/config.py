@@ -28,6 +28,7 @@ LOOPBACK_HOST = "127.0.0.1"
 """As a `[[workers]]` host it names no machine, so each of its workers is a host of its own."""
 
 Role = Literal["coordinator", "aggregator", "replica", "etcd"]
+GateMode = Literal["auto", "required", "off"]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9]([a-z0-9-]{0,48}[a-z0-9])?\Z")]
 Port = Annotated[int, Meta(ge=1, le=65535)]
 Count = Annotated[int, Meta(ge=1)]
@@ -68,6 +69,16 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     initial_model: str = "initial.safetensors"
     revision: Count | None = None
     revoked_workers: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
+
+
+class GateSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The `[gate]` table: when the evaluations of a run reject its model. Accuracies are from 0 to 1."""
+
+    mode: GateMode = "auto"
+    margin: Annotated[float, Meta(ge=0, le=1)] = 0.02
+    min_accuracy: Annotated[float, Meta(ge=0, le=1)] | None = None
+    baseline_model: Annotated[str, Meta(min_length=1)] | None = None
+    timeout_seconds: Annotated[float, Meta(ge=0, le=1e6)] = 600.0
 
 
 class ServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -120,6 +131,7 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     run: RunSettings
     algorithm: AlgorithmSettings = AlgorithmSettings()
+    gate: GateSettings = GateSettings()
     servers: tuple[ServerSpec, ...]
     workers: tuple[WorkerGroup, ...]
     spares: tuple[SpareSpec, ...] = ()
@@ -129,6 +141,8 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         """Writes the document as TOML, atomically because running servers reread the file."""
         document = {_FORMAT_KEY: _FORMAT_VERSION} | msgspec.to_builtins(self, builtin_types=[datetime])
         document["run"] = {key: value for key, value in document["run"].items() if value is not None}
+        if not document["gate"]:
+            del document["gate"]
         # Written as [[tables]], never inline, so that a user can append more.
         keys = "servers", "workers", "spares", "revoked"
         entries = [f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in keys for entry in document.pop(key)]
@@ -251,6 +265,8 @@ class Config:
                 return f"run.{field} = {text!r}; use a path that is not empty and has no control character"
             if problem := find_url_problem(text):
                 return f"run.{field}: {problem}"
+        if problem := find_url_problem(self.document.gate.baseline_model or ""):
+            return f"gate.baseline_model: {problem}"
         if self.min_local_steps > run.local_steps:
             return f"run.min_local_steps = {run.min_local_steps} exceeds run.local_steps = {run.local_steps}; lower it"
         return None
@@ -366,13 +382,14 @@ def _explain_validation_error(message: str) -> str:
     message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
         tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
-        tables |= {"spares": SpareSpec, "revoked": RevokedHost}
+        tables |= {"gate": GateSettings, "spares": SpareSpec, "revoked": RevokedHost}
         fields = tables.get(unknown[2], ClusterFile).__struct_fields__
         return f"{message}; {_suggest_choice(unknown[1], fields)}"
     if invalid := re.search(r"Invalid enum value '?(.*?)'? - at `.*\.(\w+)`", message):
         if invalid[2] in ("outer_rate", "outer_momentum", "drift_gain", "drift_decay"):
             return f'{message}; use a number without quotes, or "{AUTO}"'
         field_types = get_type_hints(AlgorithmSettings) | {"role": Role, "second_moment": Literal[SecondMoment, Auto]}
+        field_types["mode"] = GateMode
         choices = get_args(field_types[invalid[2]])
         return f"{message}; {_suggest_choice(invalid[1], list(map(str, choices)))}"
     hints = {

@@ -50,6 +50,10 @@ class OverdueError(PullPushError):
     """`run.finish_by` passed before the last round was committed."""
 
 
+class RejectedModelError(PullPushError):
+    """The promotion gate rejects the run's model, or lacks the evaluations to accept it."""
+
+
 class DegradedRunError(PullPushError):
     """The run finished, but most of its schedule was skipped or a site was absent from most rounds."""
 

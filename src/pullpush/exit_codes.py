@@ -7,6 +7,7 @@ from pullpush.errors import (
     IntegrityError,
     OverdueError,
     PostProcessingError,
+    RejectedModelError,
     RunFailedError,
     UnavailableError,
 )
@@ -19,6 +20,7 @@ _EXIT_CODES: dict[type[Exception], int] = {
     CrashLoopError: 6,
     OverdueError: 7,
     DegradedRunError: 8,
+    RejectedModelError: 9,
     PostProcessingError: 10,
 }
 

@@ -107,6 +107,24 @@ def write_checked(path: Path, pieces: Sequence[Bytes | bytes]) -> None:
     write_durably(path, append_digest(pieces))
 
 
+def append_lines(path: Path, lines: Sequence[bytes]) -> None:
+    """Creates `path` if it is missing, ends a partial line that a crash left, and adds `lines` durably."""
+    check_pinned_paths()
+    with path.open("a+b") as file:
+        file.seek(max(file.tell() - 1, 0))
+        if file.read() not in (b"", b"\n"):
+            file.write(b"\n")
+        file.write(b"".join(line + b"\n" for line in lines))
+        file.flush()
+        os.fsync(file.fileno())
+    sync_directory(path.parent)
+
+
+def read_lines(path: Path) -> list[bytes] | None:
+    """Returns the lines of `path`, or None if it is missing."""
+    return path.read_bytes().splitlines() if path.exists() else None
+
+
 def evict_from_page_cache(path: Path) -> None:
     """Makes the next read of a synced file come from the disk, on systems that have `posix_fadvise`."""
     if hasattr(os, "posix_fadvise"):

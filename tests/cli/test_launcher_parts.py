@@ -12,11 +12,11 @@ import pytest
 
 from pullpush.errors import ConfigError
 from pullpush.launcher.finish_by import parse_finish_by
-from pullpush.launcher.initial_model import conform_tensors
 from pullpush.launcher.local.local_cluster import plan_worker_groups
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.protocol.layout import TensorSpec
+from pullpush.storage.model_file import conform_tensors
 
 NOW = datetime(2030, 3, 30, 21, 0, tzinfo=UTC)
 SPECS = [

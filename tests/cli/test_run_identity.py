@@ -118,7 +118,10 @@ def test_missed_deadline_is_no_failure_once_it_is_moved(tmp_path):
     with LocalCluster.create(tmp_path, run, worker_count=1) as cluster:
         path = cluster.config.path
         with pytest.raises(OverdueError):
-            check_run_outcome({"is_final": False, "rounds": 0}, tmp_path)
+            check_run_outcome(
+                {"is_final": False, "rounds": 0, "paused_seconds": 0, "gate": {"state": "unchecked", "reason": ""}},
+                tmp_path,
+            )
         with pullpush.Client(path) as client:
             assert "finish_by passed" in client.get_failure()
         path.write_text(path.read_text().replace("2020-01-01", "2120-01-01"))

@@ -51,7 +51,7 @@ def main():
         with Client(cluster.config.path) as client:
             for record in client.get_records():
                 evaluation = evaluate_record(client, record, create_model(), create_batches(1000))
-                RunFiles.locate(directory).append_evaluation(evaluation)
+                RunFiles.locate(directory).append_evaluations([evaluation])
         archive(cluster.config.path, Path(sys.argv[1]))
 
 

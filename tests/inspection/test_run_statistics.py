@@ -9,7 +9,6 @@ from pullpush.cli.inspect_commands import _format_record
 from pullpush.inspection.overview import Overview
 from pullpush.inspection.overview_text import format_overview
 from pullpush.inspection.report import render_report
-from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LeftOutWorker, RunStatistics, describe_left_out_workers
 from pullpush.inspection.summary import describe_record, summarize_statistics
 from pullpush.protocol.membership import Membership
@@ -158,7 +157,7 @@ class Page(html.parser.HTMLParser):
 @pytest.mark.parametrize("round_count", [0, 1, 6])
 def test_report_is_self_contained_and_keeps_markup_as_text(tmp_path, round_count):
     statistics = create_statistics([{0: (1, 1)}] * round_count, [MARKUP] * 2, {1: MARKUP})
-    page = Page(render_report(statistics, RunFiles.locate(tmp_path / "cluster.toml")))
+    page = Page(render_report(statistics, []))
     assert "script" not in page.tags
     assert f"Run {MARKUP}" in page.text
     assert (f"{round_count} {MARKUP}" in page.text) == bool(round_count)
@@ -207,4 +206,4 @@ def test_weight_that_is_lost_in_one_tensor_reaches_the_log_the_status_and_the_re
     assert _format_record(statistics.rounds[0]).endswith("under half weight: #2; under half weight in a tensor: #1")
     overview = Overview(state="archived", reason="", low_tensor_trusts=statistics.find_low_tensor_trusts())
     assert format_overview(overview).endswith("lowest tensor: #1 12%")
-    assert "<td>12.5%" in render_report(statistics, RunFiles(tmp_path, tmp_path / "cluster.toml"))
+    assert "<td>12.5%" in render_report(statistics, [])

@@ -77,7 +77,7 @@ def test_evaluator_agrees_with_a_direct_computation(archive, tmp_path):
     loader = list(zip(inputs.split(50), labels.split(50), strict=True))
     (evaluation,) = pullpush.evaluate_commits(create_model(), loader, archive)
     model = create_model().eval()
-    run_command("export", archive, "-o", tmp_path / "model.safetensors")
+    run_command("export", archive, "--round", evaluation.round, "-o", tmp_path / "model.safetensors")
     model.load_state_dict(safetensors.torch.load_file(tmp_path / "model.safetensors"))
     is_correct = (model(inputs).argmax(1) == labels).double()
     assert evaluation.accuracy == pytest.approx(is_correct.mean().item())

@@ -137,7 +137,10 @@ def test_missed_deadline_ends_followers_only_once_the_servers_stop(tmp_path):
     with start_array_cluster(tmp_path, TENSORS, run) as cluster, pullpush.Client(cluster.config.path) as client:
         wait_for_leader_status(client)
         with pytest.raises(OverdueError):
-            check_run_outcome({"is_final": False, "rounds": 0}, tmp_path)
+            check_run_outcome(
+                {"is_final": False, "rounds": 0, "paused_seconds": 0, "gate": {"state": "unchecked", "reason": ""}},
+                tmp_path,
+            )
         cluster.processes["coordinator-0"].kill()
         assert client.get_failure() is None
         cluster.stop()

@@ -11,7 +11,7 @@ import typer
 
 from pullpush.cli.options import AsJson, create_path_option, print_result
 from pullpush.config import CLUSTER_FILE_NAME
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.paths import parse_path
 
 if TYPE_CHECKING:
@@ -32,9 +32,13 @@ def status(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:
     """Show the round, the estimated finish and what the run is waiting for."""
     from pullpush.inspection.overview import read_overview
     from pullpush.inspection.overview_text import format_overview
+    from pullpush.inspection.promotion import Gate
 
     with _open_run(run, timeout_seconds=5) as (client, files):
         overview, _ = read_overview(client, files)
+        if overview.state == "finished" and overview.round is not None:
+            with contextlib.suppress(UnavailableError, IntegrityError):
+                overview.gate = Gate(client, files).read_verdict(overview.round)
     print_result(as_json, overview, format_overview(overview))
 
 
@@ -59,8 +63,12 @@ def export(
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
-    """Write a committed model as safetensors, after checking its hash."""
-    with _open_run(run) as (client, _), _explain_write_errors(output):
+    """Write a committed model as safetensors, after checking its hash. Without --round, the gate must accept it."""
+    from pullpush.inspection.promotion import Gate
+
+    with _open_run(run) as (client, files), _explain_write_errors(output):
+        if round_number is None:
+            round_number = Gate(client, files).check_export()
         record = client.export(output, round_number, overwrite=overwrite)
     _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
 

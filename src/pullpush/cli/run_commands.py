@@ -1,5 +1,6 @@
 """The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
 
+import math
 import sys
 from pathlib import Path
 from typing import Annotated, Any
@@ -21,7 +22,15 @@ from pullpush.cli.options import (
     print_result,
 )
 from pullpush.config import MAX_WORKER_COUNT
+from pullpush.errors import ConfigError
 from pullpush.inspection.outcome import check_run_outcome
+
+
+def _refuse_nan(value: float | None) -> float | None:
+    if value is not None and math.isnan(value):
+        raise typer.BadParameter("nan is not a number")
+    return value
+
 
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
@@ -31,6 +40,13 @@ RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
 OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
+
+Evaluator = Annotated[str | None, typer.Option(metavar="COMMAND", help="Runs beside the run, for the promotion gate.")]
+MinAccuracy = Annotated[float | None, typer.Option(min=0, max=1, callback=_refuse_nan, help="The gate's floor.")]
+BaselineModel = Annotated[Path | None, create_path_option("A safetensors file that the gate compares the model with.")]
+PauseSeconds = Annotated[
+    float | None, typer.Option(min=0, max=1e7, callback=_refuse_nan, help="The total of the script's planned pauses.")
+]
 
 _DEMO_SITE_COUNT = 4
 
@@ -72,6 +88,7 @@ def demo(
         finish_by=finish_by,
         use_etcd=etcd,
         output_directory=output_directory,
+        gate={"mode": "off"},  # The demo also shows how an attack ruins a model.
     )
     _print_summary(run_demo(options, task, byzantine, attack), options.directory, as_json)
 
@@ -89,16 +106,25 @@ def run(
     initial_model: InitialModel = None,
     etcd: UseEtcd = None,
     output_directory: OutputDirectory = None,
+    pause_seconds: PauseSeconds = None,
+    evaluator: Evaluator = None,
+    min_accuracy: MinAccuracy = None,
+    baseline_model: BaselineModel = None,
     resume: Resume = False,
     allow_early_exit: AllowEarlyExit = False,
     step_timeout_seconds: StepTimeoutSeconds = None,
     as_json: AsJson = False,
 ) -> None:
     """Train with your script on a local cluster: one copy per worker, with RANK and WORLD_SIZE set."""
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.local.script_run import run_script
     from pullpush.launcher.script_monitor import ScriptPolicy
 
+    evaluator_command = parse_evaluator_command(evaluator)
+    if baseline_model and not baseline_model.is_file():
+        raise ConfigError(f"--baseline-model {baseline_model} is not a file")
+    gate = {"min_accuracy": min_accuracy, "baseline_model": baseline_model and str(baseline_model.absolute())}
     options = LocalOptions(
         command_name="run",
         worker_count=workers,
@@ -113,19 +139,22 @@ def run(
         finish_by=finish_by,
         use_etcd=etcd,
         output_directory=output_directory,
+        pause_seconds=pause_seconds,
+        gate={key: value for key, value in gate.items() if value is not None},
     )
     policy = ScriptPolicy(allow_early_exit=allow_early_exit, step_timeout_seconds=step_timeout_seconds)
-    result = run_script(options, command, policy, resume=resume)
+    result = run_script(options, command, policy, evaluator_command, resume=resume)
     _print_summary(result.summary, options.directory, as_json)
     if result.script_error:
         raise result.script_error
 
 
-def wait(cluster_file: ClusterFilePath, as_json: AsJson = False) -> None:
+def wait(cluster_file: ClusterFilePath, evaluator: Evaluator = None, as_json: AsJson = False) -> None:
     """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
     from pullpush.launcher.deploy.wait import wait_for_run
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
 
-    _print_summary(wait_for_run(cluster_file), cluster_file.parent, as_json)
+    _print_summary(wait_for_run(cluster_file, parse_evaluator_command(evaluator)), cluster_file.parent, as_json)
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
@@ -137,7 +166,9 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
         "sync_seconds_median": "median sync time {:.3f} s",
     }
     figures = ", ".join(text.format(summary[name]) for name, text in formats.items() if summary.get(name) is not None)
-    lines = [figures, f"Model:  {directory / 'model.safetensors'}", f"Hash:   {summary['model_hash']}"]
+    lines = [figures, f"Model:  {directory / summary['model_file']}", f"Hash:   {summary['model_hash']}"]
+    if summary["gate"]["state"] != "unchecked":
+        lines.append(f"Gate:   {summary['gate']['state']}: {summary['gate']['reason']}")
     if "report" in summary:
         lines.append(f"Report: {summary['report']}")
     print_result(as_json, summary | {"output_directory": str(directory)}, "\n".join(lines))

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from os import PathLike
 from typing import TYPE_CHECKING, Self
 
+from pullpush.client.evaluations import publish_evaluation_lines, read_evaluation_lines
 from pullpush.client.local_copy import (
     find_external_source,
     find_last_majority_round,
@@ -203,6 +204,7 @@ class Client:
                 slicing,
                 records,
                 self._reader.get_timings(),
+                self.read_evaluation_lines(),
                 cluster_file,
                 self._replay_round,
                 self.get_revoked_workers(),
@@ -217,6 +219,14 @@ class Client:
     def get_revoked_workers(self) -> set[int]:
         """Returns the revocations that this machine's files and the replicas that answer hold, in a record or not."""
         return read_revoked_workers(self._reader)
+
+    def read_evaluation_lines(self) -> list[bytes] | None:
+        """Returns the lines of evaluations.jsonl, here and on the replicas, or None if no evaluator has started."""
+        return read_evaluation_lines(self._reader)
+
+    def publish_evaluation_lines(self, lines: list[bytes]) -> None:
+        """Adds `lines` on a majority of the replicas, unless the run is read from its directories."""
+        publish_evaluation_lines(self._reader, lines)
 
     def get_timings(self) -> list[RoundTimings]:
         """Returns the timings of the rounds that have them, in order."""

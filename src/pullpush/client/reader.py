@@ -67,6 +67,11 @@ class RunReader:
         replicas = config.get_servers("replica") if config.is_single_host else []
         return [Store(config.get_data_directory(replica.name)) for replica in replicas]
 
+    @property
+    def is_reading_directories(self) -> bool:
+        """Whether the last head came from this machine's directories, and not from the replicas."""
+        return self._head is not None and isinstance(self._source, DirectorySource)
+
     def close(self) -> None:
         """Closes the connections."""
         self._thread.close(self._transport.close if self._transport else None)

@@ -14,12 +14,11 @@ from pullpush.demo.training import Scenario
 from pullpush.errors import ConfigError
 from pullpush.inspection.report import write_report
 from pullpush.inspection.run_files import RunFiles
-from pullpush.launcher.initial_model import conform_tensors
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptPolicy
-from pullpush.storage.model_file import load_model, save_model
+from pullpush.storage.model_file import conform_tensors, load_model, save_model
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
 

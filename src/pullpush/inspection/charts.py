@@ -11,7 +11,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from pullpush.inspection.run_files import Evaluation
+from pullpush.inspection.evaluation import Evaluation
 from pullpush.inspection.run_statistics import RunStatistics
 
 _BLUE = "#2563eb"

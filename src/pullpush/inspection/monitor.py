@@ -20,6 +20,7 @@ from pullpush.protocol.records import Record
 from pullpush.storage.failure_file import (
     OVERDUE_REASON,
     read_failure_file,
+    read_unresumed_failure,
     remove_failure_file,
     write_failure_file,
 )
@@ -96,7 +97,10 @@ class RunMonitor:
             return
         with contextlib.suppress(UnavailableError):
             self._handle_event(client.get_status())
-        if (failure := client.get_failure()) not in (None, OVERDUE_REASON):
+        failure = client.get_failure()
+        if not failure and read_failure_file(self.config):
+            failure = read_unresumed_failure(self.config.path.parent, client.find_last_committed()[0].round)
+        if failure not in (None, OVERDUE_REASON):
             raise RunFailedError(f"the run failed: {failure}")
 
     def _handle_event(self, event: Record | RunStatus | str | Exception) -> None:

@@ -11,6 +11,7 @@ from msgspec import Struct
 from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
+from pullpush.inspection.gate import Verdict
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import DOWN_WEIGHTED_WINDOW, LEFT_OUT_WINDOW, LeftOutWorker, RunStatistics
 from pullpush.inspection.server_health import ServerHealth, probe_servers
@@ -50,6 +51,8 @@ class Overview(Struct, kw_only=True):
     finish_by: datetime | None = None
     accuracy: float | None = None
     """Of the newest evaluated model among the recent rounds."""
+    gate: Verdict | None = None
+    """On the final round. Only `status` sets it, since it takes every record."""
     leader: RunStatus | None = None
     site_sizes: dict[str, int] = {}
     servers: dict[str, bool] = {}

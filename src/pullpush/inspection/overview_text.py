@@ -25,6 +25,8 @@ def format_overview(overview: Overview) -> str:
         rows += [("Round", text), ("Model hash", str(overview.model_hash))]
     if overview.accuracy is not None:
         rows.append(("Accuracy", f"{overview.accuracy:.2%}"))
+    if overview.gate and overview.gate.state != "unchecked":
+        rows.append(("Gate", f"{overview.gate.state}: {overview.gate.reason}"))
     if overview.remaining_seconds is not None:
         remaining = timedelta(seconds=round(overview.remaining_seconds))
         rows.append(("Finish", f"about {_format_time(datetime.now(UTC) + remaining)}, in {remaining}"))

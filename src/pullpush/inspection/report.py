@@ -1,5 +1,6 @@
 """One self-contained HTML page about a run. It has no script and loads nothing."""
 
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,8 @@ from pullpush.client import Client
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
 from pullpush.inspection.charts import draw_charts
+from pullpush.inspection.evaluation import Evaluation
+from pullpush.inspection.promotion import Gate
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.summary import summarize_statistics
@@ -25,20 +28,23 @@ def write_report(client: Client, files: RunFiles, path: Path, *, overwrite: bool
     sites = client.config.worker_sites if client.config else files.load_worker_sites()
     _, is_head = client.find_last_committed()
     statistics = RunStatistics.select_rounds(client.get_committed_records(), client.get_timings(), sites)
-    write_durably(path, [render_report(statistics, files, is_head=is_head).encode()])
+    gate, head = Gate(client, files), statistics.records[-1]
+    notes = [] if is_head else [f"No replica answered, so the run may have rounds after round {head.round}."]
+    if head.commit.is_final and not (verdict := gate.read_verdict(head.round)).is_accepted:
+        notes.append(f"The promotion gate rejects the model: {verdict.reason}.")
+    write_durably(path, [render_report(statistics, gate.read_evaluations(statistics.records), notes).encode()])
     return summarize_statistics(statistics)
 
 
-def render_report(statistics: RunStatistics, files: RunFiles, *, is_head: bool = True) -> str:
-    """Returns the page. Without `is_head`, it says that the run may have rounds after those of `statistics`."""
+def render_report(statistics: RunStatistics, evaluations: list[Evaluation], notes: Sequence[str] = ()) -> str:
+    """Returns the page. `notes` come before the warnings of `statistics`."""
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
     environment.filters |= {"percent": "{:.1%}".format, "duration": _format_duration}
-    evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in statistics.records})
     return environment.get_template("report.html.jinja").render(
         statistics=statistics,
-        is_head=is_head,
+        notes=list(notes),
         manifest=statistics.records[0].manifest,
         summary=summarize_statistics(statistics),
         last_commit_time=datetime.fromtimestamp(statistics.records[-1].committed_at, UTC),

@@ -1,28 +1,18 @@
 """The files of a run that are not in its replicas: the cluster file and the evaluations."""
 
-import contextlib
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
 
-from pullpush.config import CLUSTER_FILE_NAME, Config
+from pullpush.config import CLUSTER_FILE_NAME, Config, GateSettings
 from pullpush.errors import ConfigError
+from pullpush.files import append_lines, read_lines
+from pullpush.inspection.evaluation import Evaluation, decode_evaluations, select_evaluations
 from pullpush.paths import parse_path
 from pullpush.storage.archive import EVALUATIONS_FILE_NAME
 from pullpush.storage.store import Store
-
-
-class Evaluation(Struct, frozen=True, kw_only=True):
-    """The held-out accuracy of one committed model, from 0 to 1."""
-
-    round: int
-    model_hash: str
-    accuracy: float
-    class_accuracies: list[float | None] = []
-    """None for a class without held-out samples."""
 
 
 @dataclass(frozen=True)
@@ -56,20 +46,14 @@ class RunFiles:
         """Returns the site of each worker index, or nothing without a cluster file."""
         return Config.load(self.cluster_file).worker_sites if self.cluster_file.exists() else []
 
-    def append_evaluation(self, evaluation: Evaluation) -> None:
-        """Adds a line to the evaluations, after terminating a partial one that a crash left."""
-        with self.evaluations_file.open("a+b") as file:
-            file.seek(max(file.tell() - 1, 0))
-            if file.read() not in (b"", b"\n"):
-                file.write(b"\n")
-            file.write(msgspec.json.encode(evaluation) + b"\n")
+    def load_gate_settings(self) -> GateSettings:
+        """Returns the `[gate]` table, or its defaults without a cluster file."""
+        return Config.load(self.cluster_file).document.gate if self.cluster_file.exists() else GateSettings()
+
+    def append_evaluations(self, evaluations: list[Evaluation]) -> None:
+        """Adds to the evaluations. An empty list creates the file, which puts the promotion gate in force."""
+        append_lines(self.evaluations_file, list(map(msgspec.json.encode, evaluations)))
 
     def read_evaluations(self, model_hashes: dict[int, str]) -> list[Evaluation]:
-        """Returns the newest evaluation of each given model, in round order. Skips partial lines and other runs."""
-        evaluations = {}
-        for line in self.evaluations_file.read_bytes().splitlines() if self.evaluations_file.exists() else []:
-            with contextlib.suppress(ValueError):
-                evaluation = msgspec.json.decode(line, type=Evaluation)
-                if model_hashes.get(evaluation.round) == evaluation.model_hash:
-                    evaluations[evaluation.round] = evaluation
-        return [evaluations[round_number] for round_number in sorted(evaluations)]
+        """Returns `select_evaluations` of this machine's file."""
+        return select_evaluations(decode_evaluations(read_lines(self.evaluations_file) or []), model_hashes)

@@ -8,7 +8,6 @@ from statistics import fmean
 
 import numpy as np
 
-from pullpush.client import Client
 from pullpush.protocol.records import Record, RoundTimings
 
 LEFT_OUT_WINDOW = 20
@@ -57,11 +56,6 @@ class RunStatistics:
     timings: list[RoundTimings]
     known_sites: list[str]
     """By worker index, for records without a membership; empty without a cluster file."""
-
-    @classmethod
-    def read_all_rounds(cls, client: Client, known_sites: list[str]) -> "RunStatistics":
-        """Reads the whole run."""
-        return cls.select_rounds(client.get_records(), client.get_timings(), known_sites)
 
     @classmethod
     def select_rounds(

@@ -1,7 +1,7 @@
 """The files that a run leaves in its output directory."""
 
 import contextlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +10,7 @@ import msgspec
 from pullpush.client import Client
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.files import write_durably
+from pullpush.inspection.promotion import Gate
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.shortfalls import find_shortfalls
@@ -17,9 +18,12 @@ from pullpush.protocol.records import Record
 from pullpush.storage.export import check_export_path
 
 MODEL_FILE_NAME = "model.safetensors"
+REJECTED_FILE_NAME = "rejected.safetensors"
+BEST_FILE_NAME = "best.safetensors"
 ROUNDS_FILE_NAME = "rounds.jsonl"
 SUMMARY_FILE_NAME = "summary.json"
-OUTPUT_FILE_NAMES = (MODEL_FILE_NAME, ROUNDS_FILE_NAME, SUMMARY_FILE_NAME)
+_MODEL_FILE_NAMES = (MODEL_FILE_NAME, REJECTED_FILE_NAME, BEST_FILE_NAME)
+OUTPUT_FILE_NAMES = (*_MODEL_FILE_NAMES, ROUNDS_FILE_NAME, SUMMARY_FILE_NAME)
 
 
 class _OutputCommit(msgspec.Struct):
@@ -82,6 +86,7 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
         "workers": len(statistics.worker_sites),
         "quorum": min((record.quorum for record in statistics.rounds), default=head.quorum),
         "wall_seconds": sum(statistics.round_seconds),
+        "paused_seconds": head.paused_seconds,
         "utilization": statistics.utilization,
         "sync_seconds_median": statistics.get_sync_seconds(0.5),
         "sync_seconds_p99": statistics.get_sync_seconds(0.99),
@@ -104,7 +109,8 @@ def write_rounds_file(output_directory: Path, records: Iterable[Record]) -> None
 
 def check_output_files(output_directory: Path, records: Sequence[Record]) -> None:
     """Raises ConfigError if an output file exists and was not written for the run with `records`, from round 0."""
-    check_export_path(output_directory / MODEL_FILE_NAME, records[-1].round, records.__getitem__)
+    for name in _MODEL_FILE_NAMES:
+        check_export_path(output_directory / name, records[-1].round, records.__getitem__)
     model_hashes = {record.commit.model_hash for record in records}
     for path in (output_directory / ROUNDS_FILE_NAME, output_directory / SUMMARY_FILE_NAME):
         content = path.read_bytes() if path.exists() else b""
@@ -116,22 +122,37 @@ def check_output_files(output_directory: Path, records: Sequence[Record]) -> Non
         raise ConfigError(f"{path} exists and does not describe this run, so it is not replaced; move it")
 
 
-def write_run_outputs(client: Client, output_directory: Path, extra_fields: Mapping[str, Any]) -> dict[str, Any]:
-    """Writes model.safetensors, rounds.jsonl and summary.json for the newest commit, and returns the summary.
+def write_run_outputs(
+    client: Client,
+    output_directory: Path,
+    extra_fields: Mapping[str, Any],
+    poll_evaluator: Callable[[], bool | None] = lambda: None,
+) -> dict[str, Any]:
+    """Waits for the promotion gate, writes the model, rounds.jsonl and summary.json, and returns the summary.
 
-    The client's cluster file gives the sites, and its evaluations the accuracy. `extra_fields` joins the summary.
+    `extra_fields` joins the summary. `poll_evaluator` is as in `Gate.wait_for_verdict`.
     """
     files = RunFiles.locate(client.config.path if client.config else output_directory)
-    statistics = RunStatistics.read_all_rounds(
-        client, client.config.worker_sites if client.config else files.load_worker_sites()
-    )
-    check_output_files(output_directory, statistics.records)
-    head = client.export(output_directory / MODEL_FILE_NAME, statistics.records[-1].round)
+    gate = Gate(client, files)
+    last_round, verdict = gate.wait_for_verdict(client.get_head(), poll_evaluator)
+    records = client.get_records()
+    sites = client.config.worker_sites if client.config else files.load_worker_sites()
+    statistics = RunStatistics.select_rounds(records[: last_round + 1], client.get_timings(), sites)
+    head = records[last_round]
+    check_output_files(output_directory, records)
+    model_name = MODEL_FILE_NAME if verdict.is_accepted else REJECTED_FILE_NAME
+    exported_rounds = {model_name: last_round}
+    if verdict.best_round is not None:
+        exported_rounds[BEST_FILE_NAME] = verdict.best_round
+    for name, round_number in exported_rounds.items():
+        client.export(output_directory / name, round_number, overwrite=True)
+    for name in set(_MODEL_FILE_NAMES) - exported_rounds.keys():  # Exports of this run under an earlier verdict.
+        (output_directory / name).unlink(missing_ok=True)
     write_rounds_file(output_directory, statistics.rounds)
-    summary = summarize_statistics(statistics)
+    summary = summarize_statistics(statistics) | {"model_file": model_name, "gate": msgspec.to_builtins(verdict)}
     with contextlib.suppress(OSError, IntegrityError):  # Some revocations may follow the last round.
         summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))
-    for evaluation in files.read_evaluations({head.round: head.commit.model_hash}):
+    for evaluation in gate.read_evaluations([head]):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
     summary |= extra_fields
     write_durably(output_directory / SUMMARY_FILE_NAME, [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])

@@ -6,7 +6,6 @@ import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from pullpush.config import Config
@@ -14,9 +13,9 @@ from pullpush.errors import ConfigError
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.supervisor import describe_exit
 from pullpush.launcher.topology import get_worker_environment
-from pullpush.protocol.layout import DTYPES, Array, TensorSpec, describe_arrays, is_floating, remove_compile_prefixes
+from pullpush.protocol.layout import Array, TensorSpec, describe_arrays, remove_compile_prefixes
 from pullpush.protocol.records import Record
-from pullpush.storage.model_file import load_initial_model, load_model, save_model
+from pullpush.storage.model_file import conform_tensors, load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
 
@@ -120,31 +119,6 @@ def check_initial_model(config: Config, first_record: Record) -> None:
             f"the servers' run did not start from {path}, so their data directories are those of an earlier run; "
             "stop them, and copy the bundles to new directories"
         )
-
-
-def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], source: str) -> dict[str, Array]:
-    """Returns `values` in the dtypes of `specs`, with tied entries filled in. Raises ConfigError on any mismatch."""
-    spec_names = {remove_compile_prefixes(spec.name): spec.name for spec in specs}
-    values = {spec_names.get(remove_compile_prefixes(name), name): array for name, array in values.items()}
-    if extra_names := sorted(values.keys() - {spec.name for spec in specs}):
-        raise ConfigError(f"{source} has the tensor {extra_names[0]!r}, which the model does not have")
-    owners: dict[str, Array] = {}
-    for spec in specs:
-        if spec.name not in values:
-            continue
-        array = values[spec.name]
-        with np.errstate(over="ignore", invalid="ignore"):
-            converted = array.astype(DTYPES[spec.dtype], copy=False)
-        if array.shape != spec.shape or is_floating(array) != is_floating(converted):
-            raise ConfigError(f"{source} has {array.dtype.name} {list(array.shape)} where the model has {spec}")
-        if not (np.isfinite(converted).all() if is_floating(array) else np.array_equal(array, converted)):
-            raise ConfigError(f"{source} has values outside the range of {spec}")
-        owner = owners.setdefault(spec.tied_to or spec.name, converted)
-        if owner is not converted and not np.array_equal(owner, converted):
-            raise ConfigError(f"{source} has different values for the two entries of {spec}")
-    if missing := next((spec for spec in specs if (spec.tied_to or spec.name) not in owners), None):
-        raise ConfigError(f"{source} has no values for the model's {missing}")
-    return {spec.name: owners[spec.tied_to or spec.name] for spec in specs}
 
 
 def _capture_model(

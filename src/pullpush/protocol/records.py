@@ -171,6 +171,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     revocations: tuple[Revocation, ...] = ()
     """Releases up to 0.2.3 stored none, and revoked indices; see `get_revocations`."""
     next_deadline_seconds: float | None = None
+    paused_seconds: float = 0.0
+    """The sum, up to this round, of the median worker's pauses between steps. Releases up to 0.2.3 stored none."""
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None

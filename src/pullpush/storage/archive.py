@@ -19,7 +19,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.settings import AUTO, AlgorithmSettings
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, IntegrityError
-from pullpush.files import create_directory, write_durably
+from pullpush.files import create_directory, read_lines, write_durably
 from pullpush.protocol.records import (
     Commit,
     Record,
@@ -77,6 +77,7 @@ def write_archive(
     slicing: Slicing,
     records: Sequence[Record],
     timings: Sequence[RoundTimings],
+    evaluation_lines: Sequence[bytes] | None,
     cluster_file: Path,
     replay_round: Callable[[int], ModelState],
     revoked: Collection[int],
@@ -114,7 +115,8 @@ def write_archive(
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
     _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
-    _merge_lines(cluster_file.with_name(EVALUATIONS_FILE_NAME), store.directory / EVALUATIONS_FILE_NAME)
+    if evaluation_lines is not None:
+        _merge_lines(evaluation_lines, store.directory / EVALUATIONS_FILE_NAME)
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number < len(records)])
     if not last_valid_config and has_modified_cluster_file(cluster_file):  # The copy must show that too.
@@ -318,8 +320,6 @@ def _copy_cluster_file_versions(cluster_file: Path, archive_directory: Path, con
         config.document.save(archive_directory / CLUSTER_FILE_VERSION_NAME.format(config.run.revision or 0))
 
 
-def _merge_lines(source: Path, target: Path) -> None:
-    """Adds the new lines of `source` to `target`, which may have lines of its own from an evaluator of the archive."""
-    if source.exists():
-        lines = [line for path in (target, source) if path.exists() for line in path.read_bytes().splitlines()]
-        write_durably(target, [line + b"\n" for line in dict.fromkeys(lines)])
+def _merge_lines(lines: Sequence[bytes], target: Path) -> None:
+    """Adds the new `lines` to `target`, which may have lines of its own from an evaluator of the archive."""
+    write_durably(target, [line + b"\n" for line in dict.fromkeys([*(read_lines(target) or []), *lines])])

@@ -29,6 +29,12 @@ def read_failure_file(config: Config, *, are_servers_running: bool = False) -> s
     return reason
 
 
+def read_unresumed_failure(directory: Path, committed_round: int) -> str | None:
+    """Returns the cause of a failure that no round has followed. Servers of releases up to 0.2.3 may not store it."""
+    reason, last_round = _parse_failure_file(directory)
+    return reason if last_round == committed_round else None
+
+
 def remove_outdated_failure_file(directory: Path, committed_round: int) -> None:
     """Removes the file if `committed_round` is after the failure. `server` cannot, since it runs on other hosts."""
     with contextlib.suppress(OSError):

@@ -1,7 +1,7 @@
 """Models as safetensors files. The tensor specs are in the metadata, so an export can start another run."""
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -15,7 +15,15 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
 from pullpush.paths import parse_path
-from pullpush.protocol.layout import DTYPES, Array, Layout, TensorSpec, describe_arrays
+from pullpush.protocol.layout import (
+    DTYPES,
+    Array,
+    Layout,
+    TensorSpec,
+    describe_arrays,
+    is_floating,
+    remove_compile_prefixes,
+)
 
 _SPECS_KEY = "pullpush.tensors"
 _DTYPE_BY_CODE = {
@@ -111,3 +119,28 @@ def _split_file(content: Bytes) -> tuple[dict[str, Any], Bytes]:
     """Returns the header and the tensor data of a valid safetensors file."""
     end = 8 + int.from_bytes(content[:8].tobytes(), "little")
     return json.loads(content[8:end].tobytes()), content[end:]
+
+
+def conform_tensors(values: Mapping[str, Array], specs: Sequence[TensorSpec], source: str) -> dict[str, Array]:
+    """Returns `values` in the dtypes of `specs`, with tied entries filled in. Raises ConfigError on any mismatch."""
+    spec_names = {remove_compile_prefixes(spec.name): spec.name for spec in specs}
+    values = {spec_names.get(remove_compile_prefixes(name), name): array for name, array in values.items()}
+    if extra_names := sorted(values.keys() - {spec.name for spec in specs}):
+        raise ConfigError(f"{source} has the tensor {extra_names[0]!r}, which the model does not have")
+    owners: dict[str, Array] = {}
+    for spec in specs:
+        if spec.name not in values:
+            continue
+        array = values[spec.name]
+        with np.errstate(over="ignore", invalid="ignore"):
+            converted = array.astype(DTYPES[spec.dtype], copy=False)
+        if array.shape != spec.shape or is_floating(array) != is_floating(converted):
+            raise ConfigError(f"{source} has {array.dtype.name} {list(array.shape)} where the model has {spec}")
+        if not (np.isfinite(converted).all() if is_floating(array) else np.array_equal(array, converted)):
+            raise ConfigError(f"{source} has values outside the range of {spec}")
+        owner = owners.setdefault(spec.tied_to or spec.name, converted)
+        if owner is not converted and not np.array_equal(owner, converted):
+            raise ConfigError(f"{source} has different values for the two entries of {spec}")
+    if missing := next((spec for spec in specs if (spec.tied_to or spec.name) not in owners), None):
+        raise ConfigError(f"{source} has no values for the model's {missing}")
+    return {spec.name: owners[spec.tied_to or spec.name] for spec in specs}

@@ -1,6 +1,7 @@
 """`pullpush wait`: follows a deployed run to its end."""
 
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -9,24 +10,25 @@ from pullpush.config import Config
 from pullpush.errors import IntegrityError, RunFailedError
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import check_output_files, write_run_outputs
+from pullpush.launcher.evaluator_process import EvaluatorProcess
 from pullpush.launcher.initial_model import check_initial_model
 from pullpush.launcher.local.launch_record import LaunchRecord
 
 
-def wait_for_run(cluster_file: Path) -> dict[str, Any]:
+def wait_for_run(cluster_file: Path, evaluator_command: Sequence[str] = ()) -> dict[str, Any]:
     """Returns the summary after the final round or `finish_by`, and writes the output files beside `cluster_file`."""
     config = Config.load(cluster_file)
-    with Client(cluster_file) as client:
+    with Client(cluster_file) as client, EvaluatorProcess(config, evaluator_command) as evaluator:
         try:
-            _follow_run(config, client)
+            _follow_run(config, client, evaluator)
         except RunFailedError:
             with contextlib.suppress(OSError, IntegrityError):
                 client.get_revoked_workers()  # Records them, since a failed run has no summary.json.
             raise
-        return write_run_outputs(client, cluster_file.parent, {})
+        return write_run_outputs(client, cluster_file.parent, {}, evaluator.poll)
 
 
-def _follow_run(config: Config, client: Client) -> None:
+def _follow_run(config: Config, client: Client, evaluator: EvaluatorProcess) -> None:
     with RunMonitor(config) as monitor:
         while not monitor.head and not monitor.is_overdue:
             monitor.poll()
@@ -35,6 +37,7 @@ def _follow_run(config: Config, client: Client) -> None:
         check_output_files(config.path.parent, records)  # Now, so that a conflict is not reported hours later.
         while not monitor.is_final and not monitor.is_overdue:
             monitor.poll()
+            evaluator.poll()
         if not monitor.is_final and (launch_record := LaunchRecord.load(config.path.parent)):
             launch_record.check_failure(client.find_last_committed()[0])
         monitor.check_failure(client)

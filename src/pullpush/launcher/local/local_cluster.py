@@ -12,7 +12,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, RunSettings, ServerSpec, WorkerGroup
+from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, GateSettings, RunSettings, ServerSpec, WorkerGroup
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.file_versions import append_version, write_file_versions
 from pullpush.inspection.server_health import probe_servers
@@ -100,6 +100,7 @@ class LocalCluster:
         worker_count: int,
         site_count: int = 1,
         algorithm: AlgorithmSettings | None = None,
+        gate: GateSettings | None = None,
         use_etcd: bool = False,
         aggregators_per_site: int = 1,
         shard_sizes: Sequence[float] | None = None,
@@ -110,7 +111,13 @@ class LocalCluster:
         workers = plan_worker_groups(worker_count, site_count, shard_sizes)
         site_hosts = {group.site: [LOOPBACK] * aggregators_per_site for group in workers}
         servers = plan_servers(site_hosts, use_etcd, lambda _: ports.allocate_port())
-        document = ClusterFile(run=run, algorithm=algorithm or AlgorithmSettings(), servers=servers, workers=workers)
+        document = ClusterFile(
+            run=run,
+            algorithm=algorithm or AlgorithmSettings(),
+            gate=gate or GateSettings(),
+            servers=servers,
+            workers=workers,
+        )
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)

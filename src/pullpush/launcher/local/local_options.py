@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from functools import cached_property
 from pathlib import Path
@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
-from pullpush.config import Config, RunSettings
+from pullpush.config import Config, GateSettings, RunSettings
 from pullpush.errors import ConfigError
 from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.finish_by import parse_finish_by
@@ -23,7 +23,7 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 
 @dataclass(frozen=True, kw_only=True)
 class LocalOptions:
-    """The options of `demo` and `run`. Only `quorum` and `finish_by` may change when a run is resumed."""
+    """The options of `demo` and `run`. Those of `fixed_options` may not change when a run is resumed."""
 
     command_name: str
     worker_count: int
@@ -40,6 +40,9 @@ class LocalOptions:
     use_etcd: bool | None
     output_directory: Path | None
     batch_norm_start: Literal["keep", "reset"] | None = None
+    pause_seconds: float | None = None
+    gate: dict[str, Any] = field(default_factory=dict)
+    """The keys of the `[gate]` table that the command sets."""
 
     def __post_init__(self) -> None:
         try:
@@ -84,24 +87,29 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
             batch_norm_start=options.batch_norm_start,
             finish_by=finish_by,
             seed=options.seed or None,
+            pause_seconds=options.pause_seconds,
         ),
         worker_count=options.worker_count,
         site_count=options.site_count,
         algorithm=AlgorithmSettings(rule=options.rule),
+        gate=GateSettings(**options.gate),
         use_etcd=bool(shutil.which("etcd")) if options.use_etcd is None else options.use_etcd,
         shard_sizes=shard_sizes,
     )
 
 
 def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -> Config:
-    """Writes a changed `quorum` or `finish_by` to the cluster file of a run that resumes, for its first leader."""
+    """Writes the options that may change to the cluster file of a run that resumes, for its first leader."""
     has_etcd = bool(config.get_servers("etcd"))
     if options.use_etcd not in (None, has_etcd):
         raise ConfigError(f"the run in {options.directory} started with {'--etcd' if has_etcd else '--no-etcd'}")
     finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
     run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
-    if run != config.run:
-        config = Config(replace(config.document, run=run), config.path)
+    if options.pause_seconds is not None:
+        run = replace(run, pause_seconds=options.pause_seconds)
+    gate = replace(config.document.gate, **options.gate)
+    if (run, gate) != (config.run, config.document.gate):
+        config = Config(replace(config.document, run=run, gate=gate), config.path)
         record_cluster_file(config)
         config.document.save(config.path)
     return config

@@ -15,6 +15,7 @@ from pullpush.errors import ConfigError, CrashLoopError, PullPushError, RunFaile
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
+from pullpush.launcher.evaluator_process import EvaluatorProcess
 from pullpush.launcher.initial_model import ModelWriter
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
 from pullpush.launcher.local.local_cluster import (
@@ -104,7 +105,11 @@ class LocalRun:
                 yield cls(cluster, record)
 
     def execute(
-        self, workers: Sequence[ManagedProcess], policy: ScriptPolicy, extra_summary_fields: dict[str, Any]
+        self,
+        workers: Sequence[ManagedProcess],
+        policy: ScriptPolicy,
+        extra_summary_fields: dict[str, Any],
+        evaluator_command: Sequence[str] = (),
     ) -> RunResult:
         """Runs until the last round or `finish_by`, writes the output files, and waits for the scripts to exit.
 
@@ -119,7 +124,8 @@ class LocalRun:
             for process in workers:
                 process.attach_status_file(self.cluster.log_directory)
                 process.start()
-            return self._supervise(workers, policy, extra_summary_fields)
+            with EvaluatorProcess(self.config, evaluator_command) as evaluator:
+                return self._supervise(workers, policy, evaluator, extra_summary_fields)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
@@ -156,7 +162,11 @@ class LocalRun:
                 self._save_record(has_trained=True, head_position=head.position)
 
     def _supervise(
-        self, processes: Sequence[ManagedProcess], policy: ScriptPolicy, extra_summary_fields: dict[str, Any]
+        self,
+        processes: Sequence[ManagedProcess],
+        policy: ScriptPolicy,
+        evaluator: EvaluatorProcess,
+        extra_summary_fields: dict[str, Any],
     ) -> RunResult:
         processes_by_name = {process.name: process for process in processes}
         scripts = ScriptMonitor(processes, policy, print_message)
@@ -196,6 +206,10 @@ class LocalRun:
                 scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=True)
                 workers.poll(restart=False)
 
+        def poll_evaluator() -> bool | None:
+            servers.poll()
+            return evaluator.poll()
+
         with RunMonitor(self.config) as monitor:
             while not monitor.is_final and not monitor.is_overdue:
                 if monitor.poll():
@@ -207,6 +221,7 @@ class LocalRun:
                 servers.poll()
                 scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=False)
                 workers.poll()
+                evaluator.poll()
                 self._check_servers(servers, monitor.head)
                 if processes and not monitor.is_final:
                     self._check_workers(workers, len(processes))
@@ -218,7 +233,10 @@ class LocalRun:
                 monitor.check_failure(client)
                 wall_seconds = head.committed_at - self._record.started_at
                 summary = write_run_outputs(
-                    client, self.config.path.parent, {"wall_seconds": wall_seconds, **extra_summary_fields}
+                    client,
+                    self.config.path.parent,
+                    {"wall_seconds": wall_seconds, **extra_summary_fields},
+                    poll_evaluator,
                 )
             self._save_record(is_export_pending=False, is_export_final=summary["is_final"])
             if not monitor.is_final:

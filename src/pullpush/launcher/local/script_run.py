@@ -10,7 +10,14 @@ from pullpush.launcher.script_monitor import ScriptPolicy
 from pullpush.launcher.topology import create_worker_processes
 
 
-def run_script(options: LocalOptions, command: Sequence[str], policy: ScriptPolicy, *, resume: bool) -> RunResult:
+def run_script(
+    options: LocalOptions,
+    command: Sequence[str],
+    policy: ScriptPolicy,
+    evaluator_command: Sequence[str],
+    *,
+    resume: bool,
+) -> RunResult:
     """Runs or resumes the run. Unless `resume`, the command must still give an existing run's round 0."""
     environment = {"PULLPUSH_SEED": str(options.seed)}
 
@@ -21,4 +28,4 @@ def run_script(options: LocalOptions, command: Sequence[str], policy: ScriptPoli
         processes = create_worker_processes(run.config, range(options.worker_count), command, run.cluster.log_directory)
         for process in processes:
             process.environment |= environment
-        return run.execute(processes, policy, {})
+        return run.execute(processes, policy, {}, evaluator_command)

@@ -177,6 +177,7 @@ class Attempt:
             sealed=tuple(sealed),
             refusals={worker: reason for worker, reason in sorted(refusals.items()) if worker not in self.sealed},
             revoked=tuple(sorted(revoked)),
+            paused_seconds=round(self._pace.paused_seconds, 3),
             next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
         )
 

@@ -106,9 +106,7 @@ class Leader:
             contributions = dict(collector.state.contributions)
             headers = [contribution.header for contribution in contributions.values()]
             collect_seconds = collector.state.limit_to_fixed_deadline(collector.sealed_at - collector.opened_at)
-            pace = self._pacer.plan_round(
-                config, run.head.commit.schedule_round, headers, collector.sealed_at, collect_seconds
-            )
+            pace = self._pacer.plan_round(config, run.head, headers, collector.sealed_at, collect_seconds)
 
             # Weigh: the rule decides on the sketches alone.
             placement = collector.state.placement

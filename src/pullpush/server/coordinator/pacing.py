@@ -1,16 +1,15 @@
 """Fits the rest of the schedule into the time until `finish_by`. See journal/finish-by.md."""
 
-import heapq
-import itertools
 import math
 import statistics
 import time
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader
+from pullpush.protocol.records import Record
 from pullpush.server.coordinator.round_state import estimate_deadline
 
 EXPORT_RESERVE_SECONDS = 5.0
@@ -18,8 +17,6 @@ COST_WINDOW_SIZE = 9
 """The number of recent rounds that the estimate uses."""
 MIN_COST_COUNT_TO_SKIP = 3
 """Skipping cannot be undone, so no single slow round may cause it."""
-PAUSE_WINDOW_SIZE = 1000
-"""The number of recent rounds in which a pause must recur to count."""
 MAX_SKIPPED_FRACTION = 0.1
 """Of the schedule, in one round. A run that would need more misses `finish_by`, and stays resumable."""
 STRAGGLER_SLOWDOWN = 3
@@ -35,30 +32,30 @@ class RoundCost:
 
 
 @dataclass(frozen=True)
-class RoundPause:
-    """The median worker's pauses and steps in one round."""
-
-    seconds: float
-    step_count: float
-
-
-@dataclass(frozen=True)
 class Pace:
     """The rounds of the schedule that are complete after the sealed round, and the steps of the next one."""
 
     schedule_round: int
     next_local_steps: int
+    paused_seconds: float = 0.0
+    """The sealed round's `Record.paused_seconds`."""
 
 
 def measure_round_cost(
-    headers: Sequence[ContributionHeader], seconds_between_seals: float | None, collect_seconds: float = 0.0
+    headers: Sequence[ContributionHeader],
+    seconds_between_seals: float | None,
+    collect_seconds: float = 0.0,
+    reserved_seconds: float = 0.0,
 ) -> RoundCost:
     """Returns the cost of a sealed round, from its median worker.
 
     `seconds_between_seals` is None in a leader's first round, whose duration includes the wait for the workers.
     `collect_seconds` is how long the round was open, up to its fixed deadline, and 0 without one.
+    Pauses up to `reserved_seconds` are no cost of the round, since that time has been kept free for them.
     """
-    step_seconds = statistics.median(header.loop_seconds / header.steps for header in headers)
+    step_seconds = statistics.median(
+        (header.loop_seconds - min(header.paused_seconds, reserved_seconds)) / header.steps for header in headers
+    )
     if seconds_between_seals is None:
         return RoundCost(step_seconds, 0.0)
     train_seconds = statistics.median(header.loop_seconds for header in headers)
@@ -66,24 +63,6 @@ def measure_round_cost(
     straggler_seconds = max(collect_seconds - estimate_deadline(list(headers)), 0.0)
     step_seconds += straggler_seconds / statistics.median(header.steps for header in headers)
     return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
-
-
-def estimate_periodic_pauses(pauses: Sequence[RoundPause]) -> tuple[float, float]:
-    """Returns the longest recurring pause, and the paused seconds per step that the median round does not have."""
-    if len(pauses) < MIN_COST_COUNT_TO_SKIP:
-        return 0.0, 0.0
-    recurring_seconds = heapq.nlargest(MIN_COST_COUNT_TO_SKIP, (pause.seconds for pause in pauses))[-1]
-    indices = [index for index, pause in enumerate(pauses) if pause.seconds >= recurring_seconds / 2]
-    total_steps = list(itertools.accumulate(pause.step_count for pause in pauses))
-    pause_steps = [0, *(total_steps[index] for index in indices)]
-    longest_interval = max(end - start for start, end in itertools.pairwise(pause_steps))
-    if total_steps[-1] - pause_steps[-1] > 2 * longest_interval:  # The pauses have ceased.
-        return 0.0, 0.0
-    window = pauses[indices[-COST_WINDOW_SIZE] + 1 :] if len(indices) >= COST_WINDOW_SIZE else pauses
-    total_seconds = sum(min(pause.seconds, recurring_seconds) for pause in window)
-    mean_seconds = total_seconds / sum(pause.step_count for pause in window)
-    median_seconds = statistics.median_low(pause.seconds / pause.step_count for pause in pauses[-COST_WINDOW_SIZE:])
-    return recurring_seconds, max(mean_seconds - median_seconds, 0.0)
 
 
 def plan_pace(
@@ -95,11 +74,12 @@ def plan_pace(
     deadline_seconds: float | None,
     seconds_left: float | None,
     costs: Sequence[RoundCost],
-    pauses: Sequence[RoundPause] = (),
+    reserved_seconds: float = 0.0,
 ) -> Pace:
     """Shortens the rounds of a late run, and skips rounds of its schedule only if the shortest would not fit.
 
     `completed_count` is the schedule's position before the sealed round, and `costs` ends with that round's.
+    `reserved_seconds` is kept free for the planned pauses that are still to come.
     """
     unchanged = Pace(completed_count + 1, local_steps)
     remaining_count = round_count - completed_count - 1
@@ -109,11 +89,7 @@ def plan_pace(
     recent_costs = costs[-COST_WINDOW_SIZE:]
     step_seconds = max(statistics.median_low(cost.step_seconds for cost in recent_costs), 1e-9)
     overhead_seconds = statistics.median_low(cost.overhead_seconds for cost in recent_costs)
-    pause_seconds, paused_step_seconds = estimate_periodic_pauses(pauses)
-    step_seconds += paused_step_seconds
-    available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds, 0)
-    # The remaining rounds can have one pause more than their share. A quarter of the time stays for the rounds.
-    available_seconds -= min(pause_seconds, 0.75 * available_seconds)
+    available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds - reserved_seconds, 0)
 
     most_steps = local_steps
     if deadline_seconds is not None:  # A fixed deadline ends a round whatever its steps.
@@ -144,40 +120,38 @@ class Pacer:
 
     def __init__(self) -> None:
         self._costs: deque[RoundCost] = deque(maxlen=COST_WINDOW_SIZE - 1)
-        self._pauses: deque[RoundPause] = deque(maxlen=PAUSE_WINDOW_SIZE - 1)
         self._previous_sealed_at: float | None = None
-        self._planned: tuple[RoundCost, RoundPause, float] | None = None
+        self._planned: tuple[RoundCost, float] | None = None
 
     def plan_round(
         self,
         config: Config,
-        completed_count: int,
+        parent: Record,
         headers: Sequence[ContributionHeader],
         sealed_at: float,
         collect_seconds: float = 0.0,
     ) -> Pace:
-        """Returns the pace for an attempt whose contributions have `headers`."""
+        """Returns the pace for an attempt after `parent` whose contributions have `headers`."""
         seconds_between_seals = None if self._previous_sealed_at is None else sealed_at - self._previous_sealed_at
-        cost = measure_round_cost(headers, seconds_between_seals, collect_seconds)
-        pause = RoundPause(
-            statistics.median(header.paused_seconds for header in headers),
-            statistics.median(header.steps for header in headers),
-        )
-        self._planned = cost, pause, sealed_at
-        return plan_pace(
-            completed_count=completed_count,
+        planned_seconds = config.run.pause_seconds or 0.0
+        reserved_seconds = max(planned_seconds - parent.paused_seconds, 0.0)
+        cost = measure_round_cost(headers, seconds_between_seals, collect_seconds, reserved_seconds)
+        paused_seconds = parent.paused_seconds + statistics.median(header.paused_seconds for header in headers)
+        self._planned = cost, sealed_at
+        pace = plan_pace(
+            completed_count=parent.commit.schedule_round,
             round_count=config.run.rounds,
             local_steps=config.run.local_steps,
             min_local_steps=config.min_local_steps,
             deadline_seconds=config.run.deadline_seconds,
             seconds_left=config.run.finish_by.timestamp() - time.time() if config.run.finish_by else None,
             costs=[*self._costs, cost],
-            pauses=[*self._pauses, pause],
+            reserved_seconds=max(planned_seconds - paused_seconds, 0.0),
         )
+        return replace(pace, paused_seconds=paused_seconds)
 
     def close_round(self) -> None:
         """Keeps the cost of the attempt that was planned last, which has committed."""
         assert self._planned is not None
-        cost, pause, self._previous_sealed_at = self._planned
+        cost, self._previous_sealed_at = self._planned
         self._costs.append(cost)
-        self._pauses.append(pause)

@@ -27,6 +27,7 @@ from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumptio
 from pullpush.protocol.server_list import check_address
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
+from pullpush.server.replica.evaluation_copy import serve_evaluations
 from pullpush.server.replica.follower import Follower
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
@@ -59,6 +60,7 @@ class Replica(Service):
         self._is_log_confirmed = False
         self._incarnation = secrets.token_hex(8)
         ReplicaReads(self._chain, self._state.get_status).add_routes(self)
+        serve_evaluations(self, self._store.directory)
         self.add_message_route(routes.REPLICA_STATUS, self._handle_status)
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
         self.add_message_route(routes.INITIALIZE, self._handle_initialize)

@@ -1,0 +1,114 @@
+"""The promotion gate: whether a run's evaluations accept its model. Pure functions. journal/promotion-gate.md."""
+
+import bisect
+import math
+import statistics
+from collections.abc import Collection, Sequence
+from itertools import pairwise
+from typing import Literal
+
+from msgspec import Struct
+
+from pullpush.config import GateSettings
+from pullpush.inspection.evaluation import Evaluation
+
+_INTERVAL_COUNT = 10
+_MAX_NEIGHBOR_COUNT = 20
+"""On each side of an evaluation, for its running median."""
+_MAX_GAIN_OVER_CHANCE = 0.1
+"""The default floor is twice the accuracy of guessing, but at most this much above it."""
+
+
+class Verdict(Struct, frozen=True):
+    """`unchecked` means that the gate is not in force. `incomplete` and `rejected` both withhold the model."""
+
+    state: Literal["unchecked", "passed", "incomplete", "rejected"]
+    reason: str
+    best_round: int | None = None
+    """For a rejected model: the most accurate evaluated round, if that reaches the floor and the baseline."""
+
+    @property
+    def is_accepted(self) -> bool:
+        """Whether the model may be the run's result."""
+        return self.state in ("unchecked", "passed")
+
+
+def get_evaluation_interval(planned_round_count: int) -> int:
+    """Returns the most rounds between two evaluations. A longer gap could hide the best model."""
+    return math.ceil(planned_round_count / _INTERVAL_COUNT)
+
+
+def list_missing_rounds(evaluated_rounds: Collection[int], last_round: int, interval: int) -> list[int]:
+    """Returns the rounds to evaluate, in order, so that 0 and `last_round` are, and no gap exceeds `interval`."""
+    anchors = sorted({0, last_round, *(number for number in evaluated_rounds if number < last_round)})
+    fillers = [number for first, last in pairwise(anchors) for number in range(first + interval, last, interval)]
+    return sorted({*anchors, *fillers}.difference(evaluated_rounds))
+
+
+def judge_round(evaluations: Sequence[Evaluation], settings: GateSettings, round_number: int, interval: int) -> Verdict:
+    """Returns the verdict of the newest evaluator that has one. Evaluators may differ in their held-out data."""
+    series: dict[float, dict[int, Evaluation]] = {}
+    for evaluation in sorted(evaluations, key=lambda evaluation: evaluation.round):
+        if evaluation.evaluator_started_at is not None and evaluation.round <= round_number:
+            series.setdefault(evaluation.evaluator_started_at, {})[evaluation.round] = evaluation
+    verdicts = [_judge_series(series[key], settings, round_number, interval) for key in sorted(series, reverse=True)]
+    verdicts.append(Verdict("incomplete", "no round has been evaluated"))
+    return next((verdict for verdict in verdicts if verdict.state != "incomplete"), verdicts[0])
+
+
+def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_number: int, interval: int) -> Verdict:
+    if missing := list_missing_rounds(series, round_number, interval):
+        noun = "round" if len(missing) == 1 else "rounds"
+        return Verdict("incomplete", f"the evaluator has not measured {noun} {', '.join(map(str, missing))}")
+    last, evaluations = series[round_number], list(series.values())
+    if settings.baseline_model and last.baseline_accuracy is None:
+        return Verdict("incomplete", "the evaluator has not measured gate.baseline_model, which its cluster file lacks")
+    summary = f"the accuracy is {last.accuracy:.2%} in round {last.round}"
+    peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.accuracy)
+    problem = _find_shortfall(last, settings)
+    if _is_worse(last.accuracy, peak.accuracy, settings):
+        problem = f"it was {peak.accuracy:.2%} in round {peak.round} (gate.margin = {settings.margin:g})"
+    if problem is None:
+        return Verdict("passed", summary)
+    best = max(evaluations, key=lambda evaluation: (evaluation.accuracy, evaluation.round))
+    return Verdict("rejected", f"{summary}, but {problem}", None if _find_shortfall(best, settings) else best.round)
+
+
+def _find_shortfall(evaluation: Evaluation, settings: GateSettings) -> str | None:
+    """Returns why a model is below the baseline or the floor."""
+    baseline = evaluation.baseline_accuracy
+    if baseline is not None and _is_worse(evaluation.accuracy, baseline, settings):
+        return f"gate.baseline_model has {baseline:.2%} (gate.margin = {settings.margin:g})"
+    if settings.min_accuracy is not None:
+        return f"gate.min_accuracy = {settings.min_accuracy:g}" if evaluation.accuracy < settings.min_accuracy else None
+    # A model that ignores its input has a mean of 1 / class count, however unequal the classes are.
+    accuracies = [accuracy for accuracy in evaluation.class_accuracies if accuracy is not None]
+    if len(accuracies) < 2:
+        return None
+    chance, mean = 1 / len(accuracies), statistics.fmean(accuracies)
+    if mean < (floor := chance + min(chance, _MAX_GAIN_OVER_CHANCE)):
+        return (
+            f"its mean over the classes is {mean:.2%}, guessing gives {chance:.2%}, and without gate.min_accuracy the "
+            f"floor is {floor:.2%}"
+        )
+    return None
+
+
+def _is_worse(accuracy: float, reference: float, settings: GateSettings) -> bool:
+    return reference - accuracy > settings.margin and not math.isclose(reference - accuracy, settings.margin)
+
+
+def _list_running_medians(evaluations: Sequence[Evaluation], interval: int) -> list[Evaluation]:
+    """Returns round 0, and the median of each evaluation and its neighbors within `interval / 2` rounds.
+
+    The best of many noisy evaluations exceeds an equally good final model by chance, and a median does so far less.
+    Round 0 is not selected for its value, and a bad night can destroy it within one round.
+    """
+    rounds = [evaluation.round for evaluation in evaluations]
+    medians = [evaluations[0]]
+    for index, round_number in enumerate(rounds):
+        start = max(bisect.bisect_left(rounds, round_number - interval // 2), index - _MAX_NEIGHBOR_COUNT)
+        stop = min(bisect.bisect_right(rounds, round_number + interval // 2), index + _MAX_NEIGHBOR_COUNT + 1)
+        neighbors = sorted(evaluations[start:stop], key=lambda evaluation: evaluation.accuracy)
+        medians.append(neighbors[len(neighbors) // 2])
+    return medians

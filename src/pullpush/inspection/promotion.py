@@ -1,0 +1,113 @@
+"""Applies the promotion gate to a run: reads its evaluations, and waits for those that the verdict needs."""
+
+import time
+from collections.abc import Callable, Sequence
+
+from pullpush.client import Client
+from pullpush.config import GateSettings
+from pullpush.errors import RejectedModelError
+from pullpush.inspection.console import print_message
+from pullpush.inspection.evaluation import Evaluation, decode_evaluations, select_evaluations
+from pullpush.inspection.gate import Verdict, get_evaluation_interval, judge_round
+from pullpush.inspection.run_files import RunFiles
+from pullpush.protocol.records import Record
+
+_POLL_SECONDS = 0.2
+
+
+class Gate:
+    """The promotion gate of one run."""
+
+    def __init__(self, client: Client, files: RunFiles) -> None:
+        self._client = client
+        self._files = files
+        self._model_hashes: list[str] = []
+        """By round."""
+
+    @property
+    def settings(self) -> GateSettings:
+        """The `[gate]` table as of now."""
+        return self._client.config.document.gate if self._client.config else self._files.load_gate_settings()
+
+    def _read_gated_evaluations(self, *, has_evaluator: bool = False) -> list[Evaluation] | None:
+        """Returns the evaluations of this run's commits, or None if the gate is not in force."""
+        settings = self.settings
+        if settings.mode == "off":
+            return None
+        lines = self._client.read_evaluation_lines()
+        decoded = decode_evaluations(lines or [])
+        # Those of releases up to 0.2.3 lack round 0 and their evaluator's id.
+        evaluations = [entry for entry in decoded if entry.evaluator_started_at is not None]
+        is_stated = settings.mode == "required" or settings.min_accuracy is not None or settings.baseline_model
+        if not (has_evaluator or is_stated or evaluations or (lines is not None and not decoded)):
+            return None
+        if evaluations and max(evaluation.round for evaluation in evaluations) >= len(self._model_hashes):
+            records = self._client.get_committed_records(len(self._model_hashes))
+            self._model_hashes += [record.commit.model_hash for record in records]
+        hashes = dict(enumerate(self._model_hashes))
+        return [entry for entry in evaluations if hashes.get(entry.round) == entry.model_hash]
+
+    def read_evaluations(self, records: Sequence[Record]) -> list[Evaluation]:
+        """Returns an evaluation of each of `records` that has one, from any machine and any release."""
+        model_hashes = {record.round: record.commit.model_hash for record in records}
+        return select_evaluations(decode_evaluations(self._client.read_evaluation_lines() or []), model_hashes)
+
+    def _judge_round(self, evaluations: Sequence[Evaluation] | None, round_number: int) -> Verdict:
+        settings = self.settings
+        if evaluations is None:
+            return Verdict("unchecked", 'gate.mode is "off"' if settings.mode == "off" else "the run has no evaluator")
+        interval = get_evaluation_interval(self._client.get_manifest().settings["run.rounds"])
+        return judge_round(evaluations, settings, round_number, interval)
+
+    def read_verdict(self, round_number: int) -> Verdict:
+        """Returns the verdict on a round, from the evaluations so far."""
+        return self._judge_round(self._read_gated_evaluations(), round_number)
+
+    def wait_for_verdict(
+        self, head: Record, poll_evaluator: Callable[[], bool | None] = lambda: None
+    ) -> tuple[int, Verdict]:
+        """Returns the first evaluated round from `head` on, since an overdue run goes on, and the verdict on it.
+
+        `poll_evaluator` returns whether the caller's own evaluator is running, or None if it has none. The wait ends
+        when that one has ended, or after `gate.timeout_seconds` without a new evaluation.
+        """
+        evaluation_count, progressed_at, has_reported = 0, time.monotonic(), False
+        while True:
+            is_running = poll_evaluator()
+            evaluations = self._read_gated_evaluations(has_evaluator=is_running is not None)
+            rounds = [evaluation.round for evaluation in evaluations or []]
+            if len(rounds) != evaluation_count:
+                evaluation_count, progressed_at = len(rounds), time.monotonic()
+            round_number = min((number for number in rounds if number >= head.round), default=head.round)
+            verdict = self._judge_round(evaluations, round_number)
+            # The caller's evaluator may supersede an earlier one's verdict, and ends by itself after the final round.
+            is_pending = verdict.state == "incomplete" or (is_running and head.commit.is_final)
+            if (
+                not is_pending
+                or is_running is False
+                or time.monotonic() > progressed_at + self.settings.timeout_seconds
+            ):
+                return round_number, verdict
+            if verdict.state == "incomplete" and not has_reported:
+                print_message(f"Waiting up to {self.settings.timeout_seconds:g} s for an evaluation: {verdict.reason}")
+                has_reported = True
+            time.sleep(_POLL_SECONDS)
+
+    def check_export(self) -> int | None:
+        """Returns the final round, or None before it. Raises RejectedModelError unless the gate accepts that round."""
+        head, _ = self._client.find_last_committed()
+        if not head.commit.is_final:
+            return None
+        verdict = self.read_verdict(head.round)
+        if verdict.state == "incomplete" and self._client.config and any(self._client.get_replica_statuses().values()):
+            _, verdict = self.wait_for_verdict(head)
+        if not verdict.is_accepted:
+            best = "" if verdict.best_round is None else f", and `--round {verdict.best_round}` the best round"
+            raise RejectedModelError(f"{describe_rejection(verdict)}; `--round {head.round}` exports it even so{best}")
+        return head.round
+
+
+def describe_rejection(verdict: Verdict) -> str:
+    """Returns the first part of the error for a verdict that does not accept its model."""
+    remedy = "; run the evaluator to its end, and repeat this command" if verdict.state == "incomplete" else ""
+    return f"the promotion gate rejects the model: {verdict.reason}{remedy}"

@@ -1,0 +1,173 @@
+"""The promotion gate, through the commands. The model is a 2 x 2 matrix, which is right if it is near the identity."""
+
+import json
+import shlex
+import shutil
+import sys
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+
+import pullpush
+from harness.clusters import start_array_cluster
+from pullpush.config import Config, GateSettings, RunSettings
+from pullpush.errors import RejectedModelError
+from tests.cli.commands import run_pullpush, start_pullpush, wait_until
+from tests.inspection.commands import read_json, run_command
+
+IDENTITY = np.eye(2, dtype=np.float32)
+SWAP = 1 - IDENTITY
+HELD_OUT = [(torch.eye(2), torch.arange(2))]
+WORKER = """
+import sys, numpy, pullpush
+with pullpush.ArrayWorker({"weight": numpy.eye(2, dtype="float32")}) as worker:
+    while worker.begin_round():
+        worker.parameters[:4] = float(sys.argv[1]) * numpy.eye(2).ravel()
+        worker.finish_round(1, 0.1)
+"""
+EVALUATOR = """
+import torch, pullpush
+list(pullpush.evaluate_commits(torch.nn.Linear(2, 2, bias=False), [(torch.eye(2), torch.arange(2))]))
+"""
+
+
+def evaluate_run(run):
+    return pullpush.evaluate_commits(torch.nn.Linear(2, 2, bias=False), HELD_OUT, run)
+
+
+def train_rounds(cluster, target, round_count=99):
+    with pullpush.ArrayWorker({"weight": IDENTITY}, cluster.config.path, index=0) as worker:
+        while (current := worker.begin_round()) and current.number <= round_count:
+            worker.parameters[:4] = target.ravel()
+            worker.finish_round(1, 0.1)
+
+
+def edit_cluster_file(directory, **tables):
+    config = Config.load(directory / "cluster.toml")
+    replace(config.document, **tables).save(config.path)
+
+
+def list_models(directory):
+    return {path.stem for path in directory.glob("*.safetensors")} - {"initial"}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with start_array_cluster(tmp_path / "run", {"weight": IDENTITY}, RunSettings(rounds=3, local_steps=1)) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def operator(cluster, tmp_path):
+    """The directory of another machine than the evaluator's."""
+    return shutil.copytree(tmp_path / "run", tmp_path / "operator", ignore=shutil.ignore_patterns("data"))
+
+
+def test_wait_on_another_machine_waits_for_the_final_evaluation_and_rejects_a_regression(cluster, operator, tmp_path):
+    evaluations = evaluate_run(cluster.config.path)
+    assert next(evaluations).accuracy == 1
+    train_rounds(cluster, SWAP)
+    with (tmp_path / "log").open("w") as log, start_pullpush("wait", operator, stderr=log) as process:
+        wait_until(lambda: "for an evaluation" in (tmp_path / "log").read_text())
+        assert not list_models(operator)
+        assert [evaluation.accuracy for evaluation in evaluations] == [0]
+        assert process.wait(120) == 9
+    assert "0.00% in round 3, but it was 100.00%" in (tmp_path / "log").read_text()
+    summary = json.loads((operator / "summary.json").read_text())
+    assert (summary["gate"]["state"], summary["model_file"]) == ("rejected", "rejected.safetensors")
+    assert list_models(operator) == {"rejected", "best"}
+    assert read_json("status", operator)["gate"] == summary["gate"]
+    run_command("report", operator, "-o", tmp_path / "report.html")
+    assert "gate rejects" in (tmp_path / "report.html").read_text()
+
+    run_command("archive", operator, tmp_path / "archive")
+    cluster.stop()
+    (tmp_path / "run" / "evaluations.jsonl").unlink()
+    for source in (tmp_path / "archive", tmp_path / "run"):
+        with pytest.raises(RejectedModelError, match="`--round 3` exports it"):
+            run_command("export", source, "-o", tmp_path / "model.safetensors")
+    assert not list_models(tmp_path)
+    for name, round_number in [("rejected", 3), ("best", summary["gate"]["best_round"])]:
+        run_command("export", tmp_path / "archive", "--round", round_number, "-o", tmp_path / name)
+        assert (tmp_path / name).read_bytes() == (operator / f"{name}.safetensors").read_bytes()
+
+
+def test_model_is_withheld_until_a_required_evaluator_has_run(cluster, operator):
+    train_rounds(cluster, 2 * IDENTITY)
+    assert read_json("wait", operator)["gate"]["state"] == "unchecked"
+    edit_cluster_file(operator, gate=GateSettings(mode="required", timeout_seconds=0))
+    with pytest.raises(RejectedModelError, match="no round has been evaluated"):
+        run_command("wait", operator)
+    assert list_models(operator) == {"rejected"}
+    assert [evaluation.round for evaluation in evaluate_run(cluster.config.path)] == [3]
+    assert read_json("wait", operator)["gate"]["state"] == "passed"
+    assert list_models(operator) == {"model"}
+
+
+def test_evaluator_that_fails_before_its_first_result_is_known_on_another_machine(cluster, operator):
+    with pytest.raises(pullpush.ConfigError, match="no batch"):
+        next(pullpush.evaluate_commits(torch.nn.Linear(2, 2, bias=False), [], cluster.config.path))
+    train_rounds(cluster, SWAP)
+    edit_cluster_file(operator, gate=GateSettings(timeout_seconds=0))
+    with pytest.raises(RejectedModelError, match="no round has been evaluated"):
+        run_command("wait", operator)
+    edit_cluster_file(operator, gate=GateSettings(mode="off"))
+    assert read_json("wait", operator)["model_file"] == "model.safetensors"
+
+
+def test_overdue_run_is_judged_by_the_round_that_it_exports(cluster, operator):
+    train_rounds(cluster, SWAP, round_count=2)
+    assert next(evaluate_run(cluster.config.path)).round == 2
+    edit_cluster_file(operator, run=replace(cluster.config.run, finish_by=datetime(2020, 1, 1, tzinfo=UTC)))
+    with pytest.raises(RejectedModelError, match="in round 2"):
+        run_command("wait", operator)
+    assert list_models(operator) == {"rejected", "best"}
+
+
+def test_cold_start_is_compared_with_the_baseline_model(tmp_path):
+    run = tmp_path / "run"
+    with start_array_cluster(run, {"weight": SWAP}, RunSettings(rounds=1, local_steps=1)) as cluster:
+        train_rounds(cluster, SWAP)
+        pullpush.save_model(run / "yesterday", {"weight": IDENTITY})
+        edit_cluster_file(run, gate=GateSettings(min_accuracy=0, baseline_model="yesterday"))
+        list(evaluate_run(run))
+        with pytest.raises(RejectedModelError, match=r"baseline_model has 100\.00%"):
+            run_command("wait", run)
+    assert list_models(run) == {"rejected"}
+
+
+@pytest.mark.parametrize(
+    ("factor", "script", "expected_state"),
+    [(2, EVALUATOR, "passed"), (-2, EVALUATOR, "rejected"), (2, "raise SystemExit(1)", "incomplete")],
+    ids=["passed", "rejected", "incomplete"],
+)
+def test_run_waits_for_its_own_evaluator(tmp_path, factor, script, expected_state):
+    options = ["--workers", 1, "--rounds", 2, "--local-steps", 1, "--no-etcd", "--output-directory", tmp_path, "--json"]
+    options += ["--evaluator", shlex.join([sys.executable, "-c", script]), "--min-accuracy", 0.5, "--pause-seconds", 9]
+    expected_code = 0 if expected_state == "passed" else 9
+    result = run_pullpush("run", *options, "--", sys.executable, "-c", WORKER, factor, expected_code=expected_code)
+    assert json.loads(result.stdout)["gate"]["state"] == expected_state
+    assert ("model" in list_models(tmp_path)) == (expected_state == "passed")
+    document = Config.load(tmp_path / "cluster.toml").document
+    assert (document.gate.min_accuracy, document.run.pause_seconds) == (0.5, 9)
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("min_accuracy = 90", "<= 1"),
+        ("margin = nan", "margin"),
+        ('mode = "on"', "mode"),
+        ("min_acuracy = 0.9", "did you mean `min_accuracy`"),
+        ('baseline_model = "s3://models/night"', "is a URL"),
+    ],
+)
+def test_invalid_gate_table_is_refused(tmp_path, line, message):
+    source = Path(__file__).parents[1] / "inspection" / "stored_run" / "cluster.toml"
+    (tmp_path / "cluster.toml").write_text(f"{source.read_text()}\n[gate]\n{line}\n")
+    with pytest.raises(pullpush.ConfigError, match=message):
+        Config.load(tmp_path / "cluster.toml")
