@@ -61,6 +61,7 @@ class ClusterPlan:
     rule: Rule | None
     finish_by: str | None
     template: Path | None
+    seed: int | None = None
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
@@ -80,7 +81,7 @@ class ClusterPlan:
         config = Config.load(path)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
             _check_outputs_are_absent(config)
-        if any(astuple(self)):
+        if any(astuple(self)) or self.seed is not None:
             is_complete = self.template or (self.servers and self.workers and self.rounds)
             has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
             if not (
@@ -114,6 +115,7 @@ class ClusterPlan:
             local_steps=self.local_steps or document.run.local_steps,
             quorum=self.quorum or document.run.quorum,
             finish_by=finish_by,
+            seed=document.run.seed if self.seed is None else self.seed or None,
         )
         algorithm = replace(document.algorithm, rule=self.rule or document.algorithm.rule)
         return replace(document, run=run, algorithm=algorithm)
