@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -62,6 +63,7 @@ class ClusterPlan:
     finish_by: str | None
     template: Path | None
     seed: int | None = None
+    batch_norm_start: Literal["keep", "reset"] | None = None
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. An existing file is never changed, so the options must agree with it."""
@@ -116,6 +118,7 @@ class ClusterPlan:
             quorum=self.quorum or document.run.quorum,
             finish_by=finish_by,
             seed=document.run.seed if self.seed is None else self.seed or None,
+            batch_norm_start=self.batch_norm_start,  # A template's `reset` was meant for its own initial model.
         )
         algorithm = replace(document.algorithm, rule=self.rule or document.algorithm.rule)
         return replace(document, run=run, algorithm=algorithm)
