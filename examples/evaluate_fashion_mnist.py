@@ -1,6 +1,6 @@
-"""Follows a run of fashion_mnist.py and records the test accuracy of its commits, for `status` and `report`.
+"""Follows a run of fashion_mnist.py and records the test accuracy of its commits, for `status` and the promotion gate.
 
-python examples/evaluate_fashion_mnist.py DATA_DIRECTORY RUN
+python examples/evaluate_fashion_mnist.py DATA_DIRECTORY [RUN]
 """
 
 import argparse
@@ -13,7 +13,7 @@ import pullpush
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("data_directory", type=Path)
-parser.add_argument("run", type=Path, help="a cluster file, a run's output directory or an archive")
+parser.add_argument("run", nargs="?", help="a cluster file, an output directory or an archive; not with --evaluator")
 arguments = parser.parse_args()
 
 loader = DataLoader(create_dataset(*load_split(arguments.data_directory, "t10k")), batch_size=500)

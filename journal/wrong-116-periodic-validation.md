@@ -32,3 +32,23 @@ A first pause that comes early also overstates their rate, and can shorten a run
 **Cost.** A late run with such pauses can end up to about 1.5 pauses earlier than it needs to.
 
 **Test.** `tests/server/test_periodic_pauses.py`.
+
+## Release 0.3.0: the user declares the pauses
+
+No history tells a first pause from an outage. `run.pause_seconds` now states their total, each record stores how much has been used, and the leader keeps the rest free.
+The estimate from the last 1,000 rounds, its three thresholds and the three-quarters cap are deleted. A pause that most rounds have still counts toward the step rate once the declared time is used up, so WRONG-47's loader needs no declaration.
+
+Simulated clock, 500 random runs per row (seeds 70 to 79; 60 to 300 rounds; pauses by round or by step, every 2 to 100 rounds). Each cell is the number that missed the deadline, and the mean part of the steps in the others.
+
+| Runs | Leader changes | 0.2.3 | Declared | Not declared |
+|---|---|--:|--:|--:|
+| Late; pauses are 5 to 30% of the run | never | 54; 72% | 0; 69% | 62; 73% |
+| | every 25 rounds | 61; 73% | 0; 69% | 61; 73% |
+| Late; pauses are 30 to 65% | never | 104; 67% | 10; 54% | 199; 74% |
+| | every 25 rounds | 172; 72% | 10; 54% | 194; 75% |
+
+Of 500 runs that had time for their pauses, release 0.2.3 shortened 120, or 395 with the changes of leader; with the declaration, none.
+
+**Cost.** A shortened run takes fewer pauses than were declared, and that time stays unused. Scaling the reserve with the skipped steps was not built: it would guess that pauses follow steps, and miss if they follow the clock or the schedule.
+For the same reason, a run whose declared pauses leave no time for its rounds misses its deadline, although skipping might have removed enough of them; the old test of late runs, from 60% of the needed time, now starts at 72%.
+Without a declaration, runs with long pauses miss more often than before, and the error names the key and the measured total. An unplanned stall of most workers uses up the declared time, since it looks the same.
