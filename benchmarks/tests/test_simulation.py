@@ -16,11 +16,12 @@ from harness.torch_training import read_state_dict, run_workers, save_module
 from harness.toy_method import run_with_toys
 from pullpush import Worker
 from pullpush.algorithm.adjusted_loss import compute_adjustment
+from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import RunSettings
 from pullpush.demo.tasks import create_task
 from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from pullpush.worker.torch.batch_norm_layers import RedirectedLayers, gather_rows
 from pullpush.worker.torch.loss import AdjustedLoss
 from pullpush.worker.torch.second_moment import average_second_moments, select_averaged_parameters
 
@@ -58,18 +59,22 @@ def test_kernels_match_pytorch(name, second_moment, is_fleet, batch_count):
     optimizer = torch.optim.SGD(expected.parameters(), 0.01, momentum=0.9, weight_decay=0.01)
     if optimizer_name == "adamw":
         optimizer = torch.optim.AdamW(expected.parameters(), 0.01, weight_decay=0.01)
-    batch_norm = None
     fleet = None
-    if is_fleet:
-        batch_norm = FleetBatchNorm(warm_up(expected), local_steps=15)
-        batch_norm.begin_round(1, 0.01)
+    if is_fleet:  # The simulator neither undoes a calibration's steps nor leaves out outlying batches.
+        layers = RedirectedLayers(warm_up(expected))
+        layers.redirect()
+        statistics = FleetStatistics(layers.channels.counts, layers.epsilons, local_steps=15)
+        statistics.begin_round(1, layers.read_buffers(), 0.01)
+        layers.load_coefficients(statistics.compute_coefficients(), statistics.averaging_rate)
     for step_index, batch in enumerate(samples.reshape(5, -1)):
         optimizer.zero_grad()
         criterion(expected(inputs[batch]), labels[batch]).backward()
         optimizer.step()
         average_second_moments(optimizer, select_averaged_parameters(expected, second_moment), step_index)
-        if batch_norm:
-            batch_norm.record_steps(step_index + 1)
+        if is_fleet and step_index + 1 in (1, statistics.window, 5):
+            averages = gather_rows([[normalizer.mean, normalizer.variance] for normalizer in layers.normalizers])
+            statistics.record(step_index + 1, averages, step_index + 1)
+            layers.load_coefficients(statistics.compute_coefficients(), statistics.averaging_rate)
 
     network = Network(warm_up(task.create_model()) if is_fleet else task.create_model(), inputs.shape[1:], 16)
     if is_fleet:
@@ -88,7 +93,8 @@ def test_kernels_match_pytorch(name, second_moment, is_fleet, batch_count):
         fleet=fleet,
     )
     if is_fleet:
-        batch_norm.finish_round(5, 0.9)
+        layers.store_buffers(statistics.finish_round(0.9))
+        layers.close()
         values[1][network.statistics_indices] = fleet.finish_round(0.9)
     for key, tensor in network.load(*values).state_dict().items():
         if tensor.is_floating_point():

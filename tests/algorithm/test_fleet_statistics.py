@@ -81,11 +81,19 @@ def test_layers_become_frozen_as_the_learning_rate_vanishes():
 @pytest.mark.parametrize("has_diverged", [False, True])
 def test_offsets_are_measured_again_after_a_missed_round_or_divergence(has_diverged):
     (worker,) = create_workers()
-    run_worker_round(worker, 1, POOLED_BUFFERS, 3, 1e9)
+    run_worker_round(worker, 1, POOLED_BUFFERS, 3, 3)
+    run_worker_round(worker, 2, POOLED_BUFFERS, 3, 1e9)
     if has_diverged:
         worker.reset()
-    buffers = run_worker_round(worker, 2 if has_diverged else 3, POOLED_BUFFERS, -4, -4, momentum=0.9)
+    buffers = run_worker_round(worker, 3 if has_diverged else 4, POOLED_BUFFERS, -4, -4, momentum=0.9)
     np.testing.assert_allclose(buffers, POOLED_BUFFERS)
+
+
+def test_worker_that_misses_a_round_right_after_its_calibration_keeps_its_offsets():
+    (worker,) = create_workers()
+    run_worker_round(worker, 1, POOLED_BUFFERS, 3, 3)
+    worker.begin_round(3, POOLED_BUFFERS, 0.1)
+    assert not worker.lacks_offsets.any()
 
 
 def test_layer_with_non_finite_statistics_has_no_estimate_and_recovers():

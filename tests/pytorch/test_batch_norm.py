@@ -11,6 +11,7 @@ from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from tests.pytorch.batch_norm_rounds import calibrate_on_batch, create_round, run_round
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit")
 
@@ -48,28 +49,29 @@ def create_batches(count=6):
     return 1 + 0.5 * torch.randn(count, 8, 2, 4, 4, generator=torch.Generator().manual_seed(1))
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=["calibration", "reset", "restart"])
 def train_round(request):
-    """Returns a function that gives the state dict that a worker would contribute after six steps of round 1 or 2."""
+    """Returns a function that gives a worker's contribution to the first round of a warm start, or after a restart."""
 
     def train_model(model, run_model=None, *, learning_rate=0.05):
         optimizer = torch.optim.SGD(model.parameters(), learning_rate)
         batch_norm = FleetBatchNorm(model, local_steps=10)
-        batch_norm.begin_round(request.param, learning_rate)
         run_model = model if run_model is None else run_model
-        if request.param == 1:  # That round refits the first training layer to these inputs, and begins again.
-            initial_state = copy.deepcopy(model.state_dict())
-            run_model(create_batches()[0])
-            assert batch_norm.record_steps(1)
-            model.load_state_dict(initial_state)
-            batch_norm.begin_round(1, learning_rate)
-        for step_count, batch in enumerate(create_batches(), start=1):
+        batches = create_batches(10)
+
+        def take_step(index):
             optimizer.zero_grad()
-            (run_model(batch).float() - batch[:, :1]).square().mean().backward()
+            (run_model(batches[index]).float() - batches[index][:, :1]).square().mean().backward()
             optimizer.step()
-            assert not batch_norm.record_steps(step_count)
-        batch_norm.finish_round(step_count, outer_momentum=0.9)
+
+        state = {"unmeasured_layers": () if request.param == "restart" else (0, 1)}
+        state["start"] = "reset" if request.param == "reset" else None
+        current = create_round(1 + (request.param == "restart"), 10, outer_momentum=0.9, **state)
+        report = run_round(batch_norm, model, current, take_step, learning_rate)
         batch_norm.close()
+        if report.is_calibration:  # Each way of calling the model must show that its layers can be rebased.
+            assert report.epsilons[0][1][0] & report.callers[0] == report.callers[0] > 0
+        assert report.is_calibration == (request.param == "calibration")
         return {name: tensor for name, tensor in model.state_dict().items() if tensor.is_floating_point()}
 
     return train_model
@@ -78,13 +80,12 @@ def train_round(request):
 @pytest.fixture
 def calibrate():
     """Returns a function that starts a round on a model and measures its offsets on one batch."""
+    head = nn.Linear(1, 1)  # A model needs a trainable parameter.
     with contextlib.ExitStack() as stack:
 
         def calibrate_model(model, batch):
-            batch_norm = stack.enter_context(contextlib.closing(FleetBatchNorm(model, local_steps=10)))
-            batch_norm.begin_round(2, learning_rate=0.1)
-            model(batch)
-            assert not batch_norm.record_steps(1)
+            batch_norm = stack.enter_context(contextlib.closing(FleetBatchNorm(nn.ModuleList([model, head]), 10)))
+            calibrate_on_batch(batch_norm, lambda: model(batch))
             return batch_norm
 
         yield calibrate_model
@@ -195,7 +196,6 @@ def test_layer_in_evaluation_mode_keeps_its_buffers(train_round):
     model.body[1].eval()
     contribution = train_round(model)
     assert torch.equal(contribution["body.1.running_var"], initial["body.1.running_var"])
-    assert not torch.equal(contribution["body.1.weight"], initial["body.1.weight"])
     assert not torch.equal(contribution["body.3.running_var"], initial["body.3.running_var"])
 
 
@@ -215,9 +215,9 @@ def test_buffers_follow_the_local_model_within_a_round(calibrate):
     batch = torch.randn(1000, 1)
     layer.running_var.fill_(1.1)
     batch_norm = calibrate(layer, batch)
-    for step_count in range(2, 11):
-        layer(batch + (5 if step_count > 2 else 0))
-        batch_norm.record_steps(step_count)
+    for step_count in range(5, 15):
+        layer(batch + (5 if step_count > 6 else 0))
+        batch_norm.review_batch(step_count)
     assert layer.running_mean.item() == pytest.approx(5, abs=0.2)
 
 
@@ -265,9 +265,9 @@ def test_model_that_was_cast_is_handled_in_the_next_round(calibrate, prepare):
     model = prepare(create_network())
     batch = create_batches()[0]
     batch_norm = calibrate(model, batch)
-    batch_norm.finish_round(1, outer_momentum=0)
+    batch_norm.finish_round(4)
     model.double()
-    batch_norm.begin_round(3, learning_rate=0.1)
+    batch_norm.begin_round(create_round(3, 10), 0.1)
     torch.testing.assert_close(model(batch.double()), model.eval()(batch.double()), rtol=0, atol=0.02)
 
 

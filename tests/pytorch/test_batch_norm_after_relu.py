@@ -11,6 +11,7 @@ from pullpush import Worker
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from tests.pytorch.batch_norm_rounds import calibrate_on_batch, create_round
 
 PROTOTYPES = torch.randn(10, 32, generator=torch.Generator().manual_seed(0))
 
@@ -60,10 +61,10 @@ def test_small_feature_of_the_data_keeps_its_offset(first_module, mean, has_grad
     batch = mean + 1 + torch.randn(500, 3, generator=torch.Generator().manual_seed(0)) * layer.running_var.sqrt()
     batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 1)
     for round_number in (2, 3):
-        batch_norm.begin_round(round_number, 0.1)
+        batch_norm.begin_round(create_round(round_number, 1), 0.1)
         outputs = layer(batch.requires_grad_(has_gradient).clone())
-        assert not batch_norm.record_steps(1)
-        batch_norm.finish_round(1, outer_momentum=0)
+        assert batch_norm.review_batch(1) == (round_number == 2)
+        batch_norm.finish_round(1)
     batch_norm.close()
     assert outputs[:, 0].mean().item() == pytest.approx(1, abs=0.15)
 
@@ -77,11 +78,7 @@ def test_dead_channel_of_a_hidden_layer_is_not_amplified_whatever_the_order_of_r
     layer.running_var[0] = 0
     batch = activation(1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True))
     batch_norm = FleetBatchNorm(nn.ModuleList([first_module, layer]), 5)
-    batch_norm.begin_round(3, 0.1)
-    while batch_norm.is_calibrating:
-        layer(batch)
-        if not batch_norm.count_calibration_step() and batch_norm.record_steps(1):
-            batch_norm.begin_round(3, 0.1)
+    calibrate_on_batch(batch_norm, lambda: layer(batch), local_steps=5)
     assert layer(batch)[:, 0].square().mean().item() == pytest.approx(1, abs=0.01)
     batch_norm.close()
 
@@ -92,10 +89,10 @@ def test_restarted_worker_does_not_amplify_a_dead_channel_that_fires():
     layer.running_var[0] = 0
     batch = 1 + torch.randn(500, 8, generator=torch.Generator().manual_seed(0))
     batch_norm = FleetBatchNorm(nn.Sequential(nn.Linear(8, 8), nn.ReLU(), layer), 5)
-    batch_norm.begin_round(3, 0.1)
-    for step_count in (1, 2):
+    batch_norm.begin_round(create_round(3, 5), 0.1)
+    for step_count in range(1, 5):
         assert layer(batch)[:, 0].square().mean().item() == pytest.approx(1, abs=0.01)
-        assert not batch_norm.record_steps(step_count)
+        batch_norm.review_batch(step_count)
     batch_norm.close()
 
 
@@ -104,10 +101,10 @@ def test_small_positive_columns_beside_a_rectified_branch_count_as_data():
     layer = nn.BatchNorm1d(8)
     values = torch.randn(500, 8, generator=torch.Generator().manual_seed(0), requires_grad=True)
     batch_norm = FleetBatchNorm(layer, 5)
-    batch_norm.begin_round(1, 0.1)
+    batch_norm.begin_round(create_round(1, 5), 0.1)
     layer(torch.cat([0.5 + 0.05 * values[:, :4].detach(), values[:, 4:].relu()], dim=1))
-    batch_norm.record_steps(5)
-    assert batch_norm.statistics.is_data.tolist() == [True] * 4 + [False] * 4
+    batch_norm.review_batch(5)
+    assert batch_norm.statistics.roles.is_data.tolist() == [True] * 4 + [False] * 4
     batch_norm.close()
 
 
@@ -142,10 +139,10 @@ def test_data_channels_follow_from_the_graph_and_not_from_the_values(join_parts,
     model = BranchModel(join_parts)
     forward = torch.compile(model, backend=backend, fullgraph=True) if backend else model
     batch_norm = FleetBatchNorm(model, 5)
-    batch_norm.begin_round(1, 0.1)
+    batch_norm.begin_round(create_round(1, 5), 0.1)
     for step_count, batch_size in enumerate([50, 40], start=1):
         forward(0.01 * torch.eye(batch_size, 2), torch.arange(batch_size) % 3).sum().backward()
-        batch_norm.record_steps(step_count)
-        assert batch_norm.statistics.is_data.tolist() == expected
+        batch_norm.review_batch(step_count)
+        assert batch_norm.statistics.roles.is_data.tolist() == expected
     batch_norm.close()
     assert not capfd.readouterr().err

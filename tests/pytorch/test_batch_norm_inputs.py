@@ -1,7 +1,6 @@
 """An MLP on raw features, or on tiny batches, ends no worse with the fleet's statistics than with plain BatchNorm."""
 
 import copy
-import functools
 import math
 
 import numpy as np
@@ -13,8 +12,9 @@ from harness.torch_training import run_workers, start_cluster, take_step
 from pullpush import Worker
 from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.errors import RunFailedError
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from tests.pytorch.batch_norm_rounds import create_round, run_round
 
 FEATURE_COUNT = 64
 PROTOTYPES = 0.5 * torch.randn(10, FEATURE_COUNT, generator=torch.Generator().manual_seed(0))
@@ -62,20 +62,16 @@ def measure_final_accuracy(
         return (models[0].eval()(inputs).argmax(1) == labels).float().mean().item()
 
 
-@pytest.mark.parametrize(
-    ("means", "sketch_seed"),
-    [
-        *((means, None) for means in [(30,), (100, 100), (-6, 0, 6), (8, 10, 12)]),
-        # This run varies by several points with the sketch seed. The xfail is not strict, since CPUs round differently.
-        ((-30, 0, 30), 0),
-        pytest.param((-30, 0, 30), 13, marks=pytest.mark.xfail(reason="WRONG-32: over 2 points below plain BatchNorm")),
-    ],
-    ids=str,
-)
-def test_inputs_that_are_not_centered(tmp_path, monkeypatch, means, sketch_seed):
-    monkeypatch.setattr(LocalCluster, "create", functools.partial(LocalCluster.create, sketch_seed=sketch_seed))
+@pytest.mark.parametrize("means", [(30,), (100, 100), (-6, 0, 6), (8, 10, 12)], ids=str)
+def test_inputs_that_are_not_centered(tmp_path, means):
     expected = measure_final_accuracy(tmp_path, "local", means)
     assert measure_final_accuracy(tmp_path, "fleet", means) > expected - 0.02 > 0.3
+
+
+def test_shards_whose_means_no_offset_can_represent_are_refused_in_round_1(tmp_path):
+    """WRONG-32"""
+    with pytest.raises(RunFailedError, match=r"round 1: the inputs of BatchNorm layer '1' differ too much.*\"local\""):
+        measure_final_accuracy(tmp_path, "fleet", (-30, 0, 30))
 
 
 @pytest.mark.parametrize("local_steps", [1, 5])
@@ -84,15 +80,15 @@ def test_short_rounds_of_tiny_batches_give_buffers_as_precise_as_plain_batch_nor
     layer = nn.BatchNorm1d(64)
     plain_layer = copy.deepcopy(layer)
     batch_norm = FleetBatchNorm(layer, local_steps)
+
+    def take_forward_step(_):
+        layer(batch := torch.randn(4, 64))
+        plain_layer(batch)
+
     for round_number in range(1, 100 // local_steps):
-        batch_norm.begin_round(round_number, 0.1)
-        for step_count, batch in enumerate(torch.randn(local_steps, 4, 64), start=1):
-            layer(batch)
-            plain_layer(batch)
-            batch_norm.record_steps(step_count)
-        batch_norm.finish_round(local_steps, outer_momentum=0)
+        run_round(batch_norm, layer, create_round(round_number, local_steps), take_forward_step)
     batch_norm.close()
-    assert layer.running_mean.norm() < 2 * plain_layer.running_mean.norm()
+    assert 0 < layer.running_mean.norm() < 2 * plain_layer.running_mean.norm()
 
 
 def test_restarted_worker_measures_its_offsets_on_enough_tiny_batches():
@@ -100,11 +96,9 @@ def test_restarted_worker_measures_its_offsets_on_enough_tiny_batches():
     layer = nn.BatchNorm1d(64)
     layer.running_var.fill_(1.01)
     batch_norm = FleetBatchNorm(layer, local_steps=5)
-    batch_norm.begin_round(7, 0.1)
-    while batch_norm.is_calibrating:
-        layer(torch.randn(4, 64))
-        if not batch_norm.count_calibration_step() and batch_norm.record_steps(1):
-            batch_norm.begin_round(7, 0.1)
+    for round_number in range(7, 11):  # The 16 steps of the calibration take more than three rounds.
+        run_round(batch_norm, layer, create_round(round_number, 5), lambda _: layer(torch.randn(4, 64)))
+        assert batch_norm.statistics.lacks_offsets.all() == (round_number < 10)
     channel_means = layer(torch.randn(10_000, 64)).mean(0)
     batch_norm.close()
     assert channel_means.std() < 0.2
@@ -132,12 +126,11 @@ def test_layer_that_has_diverged_twice_centers_its_outputs_in_the_next_round():
     layer = nn.BatchNorm1d(2)
     batch_norm = FleetBatchNorm(layer, local_steps=5)
     for _ in range(2):
-        batch_norm.begin_round(1, 0.1)
-        batch_norm.statistics.reset()
-    for round_number in (1, 2):
-        batch_norm.begin_round(round_number, 0.1 / round_number**4)
-        outputs = layer(100 * (round_number - 1) + torch.randn(1000, 2))
-        batch_norm.finish_round(1, outer_momentum=0)
+        batch_norm.begin_round(create_round(1, 5), 0.1)
+        batch_norm.reset()
+    run_round(batch_norm, layer, create_round(1, 5), lambda _: layer(torch.randn(1000, 2)))
+    batch_norm.begin_round(create_round(2, 5), 0.1 / 16)
+    outputs = layer(100 + torch.randn(1000, 2))
     batch_norm.close()
     assert outputs.mean().abs() < 0.1
 
@@ -159,12 +152,9 @@ def test_small_last_batch_does_not_widen_the_window():
     """ACCURACY-24"""
     layer = nn.BatchNorm1d(4)
     batch_norm = FleetBatchNorm(layer, local_steps=10)
+    batches = torch.randn(9 * 32 + 2, 4).split(32)
     for round_number in (1, 2):
-        batch_norm.begin_round(round_number, 0.1)
-        for step_count, batch in enumerate(torch.randn(9 * 32 + 2, 4).split(32), start=1):
-            layer(batch)
-            batch_norm.record_steps(step_count)
-        batch_norm.finish_round(10, outer_momentum=0)
+        run_round(batch_norm, layer, create_round(round_number, 10), lambda index: layer(batches[index]))
     batch_norm.close()
     assert batch_norm.statistics.window == 2
 
@@ -206,7 +196,7 @@ def test_adam_on_inputs_that_are_far_from_zero(tmp_path):
 def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(mean, offset, is_negligible):
     """WRONG-32"""
     statistics = FleetStatistics([1], [1e-5], local_steps=1)
-    statistics.has_adaptive_steps = True
+    statistics.mean_limits.has_adaptive_steps = True
     statistics.begin_round(5, np.array([[mean], [1.0]]), 0.1)
     statistics.record(1, np.array([[mean + offset], [1.0]]), batch_counts=1)
     is_plain = np.allclose(statistics.compute_coefficients()[:, 0], [1, 0, 0])
@@ -216,20 +206,7 @@ def test_restarted_adam_worker_does_not_take_the_error_of_a_large_mean_for_skew(
 @pytest.mark.parametrize(("is_data", "offset"), [(True, 3), (False, 0.5)])
 def test_restarted_worker_keeps_an_offset_that_is_small_or_of_the_data_itself(is_data, offset):
     statistics = FleetStatistics([1], [1e-5], local_steps=1)
-    statistics.is_data[:] = is_data
+    statistics.roles.is_data[:] = is_data
     statistics.begin_round(5, np.array([[50], [1.0]]), 0.1)
     statistics.record(1, np.array([[50 + offset], [1.0]]), batch_counts=1)
     assert statistics.compute_coefficients()[2, 0] == pytest.approx(offset, rel=1e-3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-32: the variance between workers is not committed")
-def test_committed_variance_includes_the_differences_between_workers():
-    means = -6.0, 0.0, 6.0
-    workers = [FleetStatistics([1], [1e-5], local_steps=1) for _ in means]
-    buffers = np.array([[0.0], [1.0]])
-    for round_number in range(1, 20):
-        for worker, mean in zip(workers, means, strict=True):
-            worker.begin_round(round_number, buffers, 0.1)
-            worker.record(1, np.array([[mean], [1.0]]), batch_counts=1)
-        buffers = np.median([worker.finish_round(0) for worker in workers], axis=0)
-    assert buffers[1, 0] > np.var(means) / 4

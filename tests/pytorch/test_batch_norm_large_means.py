@@ -7,9 +7,8 @@ from torch import nn
 
 from harness.torch_training import run_workers, start_cluster, take_step
 from pullpush import Worker
-from pullpush.algorithm.fleet_statistics import MAX_OFFSET_AGE, FleetStatistics
+from pullpush.algorithm.batch_norm.channel_map import ChannelMap
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.worker.statistics_file import StatisticsFile
 from pullpush.worker.torch.single_class_detector import SingleClassDetector
 
 ROUND_COUNT = 20
@@ -67,44 +66,23 @@ def test_restart_before_the_last_round_keeps_the_accuracy(tmp_path):
 def test_single_class_detector(correlation, fleet_deviation, rare_class_step, expected):
     torch.manual_seed(0)
     bias = torch.zeros(64, requires_grad=True)
-    detector = SingleClassDetector(bias)
+    detector = SingleClassDetector(ChannelMap([64], [1e-5]))
+    assert detector.begin_round(1, [bias]) is None
     for step in range(200):
         gradients = correlation**0.5 + (1 - correlation) ** 0.5 * torch.randn(32, 64)
         (bias * (-gradients if step == rare_class_step else gradients)).sum().backward()
     bias.data -= 1
-    assert detector.finish_round()
+    detector.finish_round(1, [bias], batch_sizes=np.array([32]))
     bias.data += fleet_deviation * torch.randn(64)
-    assert detector.has_single_class(batch_size=32) == expected
-
-
-@pytest.mark.parametrize(("age", "is_kept"), [(1, True), (MAX_OFFSET_AGE + 1, False)])
-def test_restarted_worker_prefers_recent_offsets_to_a_calibration_against_a_large_mean(age, is_kept):
-    """WRONG-160"""
-    first, restarted = (FleetStatistics([1], [1e-5], local_steps=1) for _ in range(2))
-    first.begin_round(5, np.array([[50], [1.0]]), 0.1)
-    first.record(1, np.array([[50.8], [1.0]]), batch_counts=1)
-    first.finish_round(outer_momentum=0)
-    restarted.import_state(first.export_state())
-    restarted.begin_round(5 + age, np.array([[50], [1.0]]), 1e-4)
-    restarted.record(1, np.array([[53], [1.0]]), batch_counts=1)
-    assert restarted.compute_coefficients()[:, 0] == pytest.approx([1, 0, 0.8 * is_kept], abs=1e-3)
-
-
-def test_statistics_file_of_another_run_or_with_damage_is_ignored(tmp_path):
-    file = StatisticsFile(tmp_path, "run", 0)
-    assert file.load_state() is None
-    file.save_state(np.arange(3.0))
-    assert file.load_state().tolist() == [0, 1, 2]
-    assert StatisticsFile(tmp_path, "other run", 0).load_state() is None
-    (path,) = tmp_path.iterdir()
-    path.write_bytes(path.read_bytes()[:-1])
-    assert file.load_state() is None
+    assert detector.begin_round(2, [bias]) is expected
 
 
 def test_round_that_the_deadline_cuts_short_does_not_decide_on_a_single_class():
     bias = torch.zeros(4, requires_grad=True)
-    detector = SingleClassDetector(bias)
+    detector = SingleClassDetector(ChannelMap([4], [1e-5]))
+    detector.begin_round(1, [bias])
     for _ in range(4):
         bias.sum().backward()
     bias.data -= 1
-    assert not detector.finish_round()
+    detector.finish_round(1, [bias], batch_sizes=np.array([32]))
+    assert detector.begin_round(2, [bias]) is None

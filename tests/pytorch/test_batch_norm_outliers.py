@@ -1,26 +1,34 @@
-"""A batch that is far larger than the others should harm neither the weights nor the BatchNorm buffers."""
+"""A batch that is far larger or smaller than the others harms neither the weights nor the BatchNorm buffers."""
 
 import msgspec
 import pytest
 import torch
+from torch import nn
 
 from harness.torch_training import (
     PLAIN_AVERAGE,
     create_batches,
     create_classifier,
     measure_accuracy,
+    read_records,
     read_state_dict,
     run_workers,
     start_cluster,
     take_step,
 )
 from pullpush import Worker
+from pullpush.worker.torch.batch_norm import FleetBatchNorm
+from pullpush.worker.torch.gradient_clip import GradientClip
+from tests.inspection.commands import read_json, run_command
+from tests.pytorch.batch_norm_rounds import create_round, run_round
 
 ALGORITHM = msgspec.structs.replace(PLAIN_AVERAGE, batch_norm="fleet")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-240: a rare, large class looks the same")
-def test_one_unscaled_batch_does_not_change_the_export(tmp_path):
+@pytest.mark.parametrize("clip_gradients", [None, False])
+def test_one_unscaled_batch_does_not_change_the_export_unless_the_clip_is_off(tmp_path, clip_gradients):
+    """WRONG-240"""
+
     def train_worker(index):
         model = create_classifier()
         optimizer = torch.optim.SGD(model.parameters(), 0.01, 0.9)
@@ -29,10 +37,76 @@ def test_one_unscaled_batch_does_not_change_the_export(tmp_path):
                 factor = 1000 if (index, step) == (0, 50) else 1
                 take_step(model, optimizer, (factor * inputs, labels))
 
-    options = {"worker_count": 2, "rounds": 3, "local_steps": 20, "algorithm": ALGORITHM}
-    with start_cluster(tmp_path, create_classifier(), deadline_seconds=600, **options) as cluster:
+    options = {"worker_count": 2, "rounds": 3, "local_steps": 20, "algorithm": ALGORITHM, "deadline_seconds": 600}
+    with start_cluster(tmp_path, create_classifier(), clip_gradients=clip_gradients, **options) as cluster:
         run_workers(train_worker, 2)
         previous, final = read_state_dict(cluster, 2), read_state_dict(cluster)
-    assert (final["0.weight"] - previous["0.weight"]).abs().max() < 0.1
+        counts = [member.clipped_step_count for record in read_records(cluster) for member in record.sealed]
+        status, text = read_json("status", cluster.config.path), run_command("status", cluster.config.path)
+    change = (final["0.weight"] - previous["0.weight"]).abs().max()
+    if clip_gradients is False:
+        assert change > 1
+        assert not any(counts)
+        return
+    assert change < 0.1
     assert (final["1.running_var"] / previous["1.running_var"]).max() < 2
     assert measure_accuracy(final) > 0.95
+    assert counts == [0, 0, 0, 0, 1, 0]
+    assert status["clipped_step_counts"] == {"0": 1}
+    assert "#0 1" in text
+
+
+@pytest.mark.parametrize("is_trained", [False, True])
+@pytest.mark.parametrize("bad_step", [0, 1, 3, 5, 19])
+@pytest.mark.parametrize(("scale", "shift"), [(0, 0), (3, 0), (1e15, 0), (1e30, 0), (1, 100)])
+def test_one_batch_does_not_move_the_statistics(scale, shift, bad_step, is_trained):
+    """Steps 0 to 3 of a trained layer are its calibration."""
+    torch.manual_seed(0)
+    layer = nn.BatchNorm1d(16)
+    layer.running_var += 0.01 * is_trained
+    batches = torch.randn(20, 512, 16)
+    batches[bad_step] = scale * batches[bad_step] + shift
+    batch_norm = FleetBatchNorm(layer, 20)
+    report = run_round(batch_norm, layer, create_round(2, 20), lambda index: layer(batches[index]))
+    batch_norm.close()
+    assert any(report.callers)
+    assert layer.running_mean.abs().max() < 0.25
+    assert layer.running_var.log().abs().max() < 0.35
+
+
+@pytest.mark.parametrize(
+    ("create_batch", "expected_variance"),
+    [
+        (lambda index, batch: batch * (1000 if index > 20 else 1), 1e6),
+        (lambda index, batch: batch * (10 if index % 2 else 1), 50),
+        (lambda index, batch: batch * torch.tensor([30.0 * (index % 9 == 0), 1, 1, 1]), 100),
+    ],
+    ids=["lasting change", "alternating sources", "rare feature"],
+)
+def test_batches_that_are_no_single_outlier_are_averaged(create_batch, expected_variance):
+    torch.manual_seed(0)
+    layer = nn.BatchNorm1d(4)
+    batch_norm = FleetBatchNorm(layer, 160)
+    run_round(batch_norm, layer, create_round(1, 160), lambda index: layer(create_batch(index, torch.randn(512, 4))))
+    batch_norm.close()
+    assert layer.running_var[0].item() == pytest.approx(expected_variance, rel=0.3)
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_clip_compares_unscaled_norms_and_ignores_overflows(is_sparse):
+    """A scaler gives a fused optimizer the scaled gradient, and its scale."""
+    parameter = nn.Parameter(torch.zeros(1))
+    optimizer = torch.optim.SGD([parameter], 1)
+    clip = GradientClip(optimizer)
+
+    def clip_gradient(value, scale):
+        parameter.grad, optimizer.grad_scale = torch.tensor([value * scale]), torch.tensor(scale)
+        parameter.grad = parameter.grad.to_sparse() if is_sparse else parameter.grad
+        clip.clip_gradients()
+        return parameter.grad.to_dense().item() / scale
+
+    assert [clip_gradient(value, scale) for value, scale in ((0, 1.0), (2, 1.0), (2, 4096.0))] == [0, 2, 2]
+    clip_gradient(torch.inf, 4096.0)
+    assert clip.take_clipped_count() == 0
+    assert clip_gradient(1000, 0.25) == pytest.approx(20)
+    assert clip.take_clipped_count() == 1

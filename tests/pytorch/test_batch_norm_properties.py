@@ -3,6 +3,7 @@
 import copy
 import itertools
 import math
+import shutil
 
 import msgspec
 import pytest
@@ -11,7 +12,7 @@ from torch import nn
 
 from harness.torch_training import PLAIN_AVERAGE, start_cluster, take_step
 from pullpush import Worker
-from pullpush.errors import ConfigError
+from pullpush.errors import ConfigError, RunFailedError
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*torch.jit")
 
@@ -68,11 +69,13 @@ def train_plainly(model, batches, learning_rate, get_factor):
     return model
 
 
-def train_in_worker(directory, model, batches, learning_rate, get_factor=None, *, local_steps=50, step=take_step):
+def train_in_worker(
+    directory, model, batches, learning_rate, get_factor=None, *, local_steps=50, step=take_step, **run_settings
+):
     optimizer = torch.optim.SGD(model.parameters(), learning_rate, momentum=0.9, foreach=True)
     options = {"rounds": len(batches) // local_steps, "local_steps": local_steps, "algorithm": ALGORITHM}
     with (
-        start_cluster(directory, model, deadline_seconds=600, **options) as cluster,
+        start_cluster(directory, model, deadline_seconds=600, **options, **run_settings) as cluster,
         Worker(model, optimizer, cluster.config.path, scheduler=get_factor, scheduler_unit="step", index=0) as worker,
     ):
         for batch in itertools.islice(worker.iterate(batches), 3 * len(batches)):
@@ -100,24 +103,27 @@ def test_rate_that_rises_inside_a_round(tmp_path, get_factor):
     assert measure_accuracy(train_in_worker(tmp_path, *arguments)) > expected - 0.05 > 0.85
 
 
-@pytest.mark.parametrize(
-    ("transform", "learning_rate", "step_count"),
-    [
-        (lambda images: images.transpose(2, 3), 0.1, 200),
-        (lambda images: 0.225 * images + 0.45, 1e-5, 100),
-        (lambda images: images + 1.5, 1e-5, 100),
-    ],
-    ids=["other-images", "unit-range", "shifted"],
-)
-def test_warm_start_on_other_inputs(tmp_path, pretrained_resnet, transform, learning_rate, step_count):
-    batches = create_batches(step_count, transform)
-    arguments = copy.deepcopy(pretrained_resnet), batches, learning_rate, create_cosine(step_count)
+def test_warm_start_on_other_images(tmp_path, pretrained_resnet):
+    def transform(images):
+        return images.transpose(2, 3)
+
+    arguments = copy.deepcopy(pretrained_resnet), create_batches(200, transform), 0.1, create_cosine(200)
     expected = measure_accuracy(train_plainly(*arguments), transform)
-    actual = measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=100), transform)
-    assert actual > expected - 0.05 > 0.85
+    assert measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=20), transform) > expected - 0.05 > 0.85
 
 
-def test_warm_start_whose_buffers_overflow_float16_takes_steps(tmp_path):
+@pytest.mark.parametrize("local_steps", [50, 100])
+@pytest.mark.parametrize("transform", [lambda x: 0.225 * x + 0.45, lambda x: x + 1.5], ids=["unit-range", "shifted"])
+def test_warm_start_on_another_input_range_needs_a_reset(tmp_path, pretrained_resnet, transform, local_steps):
+    arguments = copy.deepcopy(pretrained_resnet), create_batches(100, transform), 1e-5, create_cosine(100)
+    expected = measure_accuracy(train_plainly(*arguments), transform)
+    with pytest.raises(RunFailedError, match=r"round 1: .* do not fit .*-start reset.*-start keep"):
+        train_in_worker(tmp_path / "refused", copy.deepcopy(arguments[0]), *arguments[1:], local_steps=local_steps)
+    model = train_in_worker(tmp_path / "reset", *arguments, local_steps=local_steps, batch_norm_start="reset")
+    assert measure_accuracy(model, transform) > expected - 0.05 > 0.85
+
+
+def test_warm_start_whose_buffers_overflow_float16_is_refused_or_takes_steps_after_a_reset(tmp_path):
     model = train_plainly(create_resnet(0), create_batches(300, lambda images: images / 100), 0.001, lambda step: 1)
     scaler = torch.amp.GradScaler("cpu", init_scale=1)
 
@@ -129,8 +135,12 @@ def test_warm_start_whose_buffers_overflow_float16_takes_steps(tmp_path):
         scaler.step(optimizer)
         scaler.update()
 
-    batches = create_batches(10, lambda images: 1000 * images)
-    train_in_worker(tmp_path, model, batches, 0.001, local_steps=10, step=take_scaled_step)
+    arguments = create_batches(30, lambda images: 1000 * images), 0.001
+    options = {"local_steps": 10, "step": take_scaled_step}
+    with pytest.raises(RunFailedError, match="do not fit its inputs"):
+        train_in_worker(tmp_path / "refused", copy.deepcopy(model), *arguments, **options)
+    scaler = torch.amp.GradScaler("cpu", init_scale=1)
+    train_in_worker(tmp_path / "reset", model, *arguments, batch_norm_start="reset", **options)
     assert model[1].running_var.min() > 1e4
 
 
@@ -144,9 +154,10 @@ def test_restarted_worker_keeps_the_committed_function_and_no_step_on_committed_
         expected = copy.deepcopy(model).eval()
         with Worker(model, optimizer, cluster.config.path, index=0) as worker:
             batches = worker.iterate(create_batches(1, lambda images: 3 * images))
-            take_step(model, optimizer, next(batches))
+            for _ in range(2):
+                take_step(model, optimizer, next(batches))
             images, _ = next(batches)
-            assert worker.step_count == 0
+            torch.testing.assert_close(list(model.parameters()), list(expected.parameters()), rtol=0, atol=0)
             torch.testing.assert_close(model(images), expected(images), rtol=0, atol=0.01)
 
 
@@ -163,11 +174,9 @@ def test_empty_batches_leave_the_buffers_unchanged(tmp_path):
     assert torch.equal(model[1].running_var, expected.running_var)
 
 
-@pytest.mark.parametrize(
-    "local_steps",
-    [2, 10, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="HANG-61: a round of one step cannot shrink"))],
-)
+@pytest.mark.parametrize("local_steps", [1, 2, 10])
 def test_warm_start_takes_no_more_steps_than_the_run_has(tmp_path, local_steps):
+    """HANG-61"""
     model = train_plainly(create_resnet(0), create_batches(30), 0.01, lambda step: 1)
     step_counts = itertools.count(1)
 
@@ -365,28 +374,31 @@ def test_layers_that_are_converted_inside_the_loop_are_ordinary_after_the_run(tm
     torch.testing.assert_close(model.state_dict(), expected.state_dict())
 
 
-@pytest.mark.parametrize(
-    "has_files",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-241: new host")),
-    ],
-)
-def test_restart_in_the_round_that_unfreezes_layers_on_another_input_range(tmp_path, has_files):
+@pytest.mark.parametrize("round_count", [3, 4])
+@pytest.mark.parametrize("start", [None, "reset"])
+def test_restart_in_the_round_that_unfreezes_layers_on_another_input_range(tmp_path, start, round_count):
     """WRONG-241"""
     model = train_plainly(create_resnet(0), create_batches(60), 0.01, lambda step: 1)
     expected = 0.3**2 * model[1].running_var
     optimizer = torch.optim.SGD(model.parameters(), 1e-6)
-    with start_cluster(tmp_path, model, rounds=3, local_steps=10, algorithm=ALGORITHM) as cluster:
-        for stop_round in (3, None):
-            with Worker(model, optimizer, cluster.config.path, index=0) as worker:
-                for batch in worker.iterate(create_batches(10, lambda images: 0.3 * images)):
-                    if worker.round.number == stop_round:
-                        break
-                    take_step(model.train(worker.round.number == 3), optimizer, batch)
-            if not has_files:
-                worker.array_worker.statistics_file.remove_files()
-    torch.testing.assert_close(model[1].running_var, expected, rtol=0.3, atol=0)
+
+    def train_until(stop_round):
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for batch in worker.iterate(create_batches(10, lambda images: 0.3 * images)):
+                if worker.round.number == stop_round:
+                    break
+                take_step(model.train(worker.round.number >= 3), optimizer, batch)
+
+    options = {"rounds": round_count, "local_steps": 10, "algorithm": ALGORITHM, "batch_norm_start": start}
+    with start_cluster(tmp_path, model, **options) as cluster:
+        train_until(3)
+        shutil.rmtree(cluster.config.get_data_directory("corrections"), ignore_errors=True)
+        if start is None:
+            with pytest.raises(RunFailedError, match="round 3: the buffers of BatchNorm layer '1' do not fit"):
+                train_until(None)
+        else:
+            train_until(None)
+            torch.testing.assert_close(model[1].running_var, expected, rtol=0.3, atol=0)
 
 
 def test_order_of_registration_does_not_decide_whether_the_inputs_are_centered(tmp_path):

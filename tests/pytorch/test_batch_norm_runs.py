@@ -72,19 +72,21 @@ def test_warm_start_keeps_its_accuracy(tmp_path):
 
 
 @pytest.mark.parametrize("input_factor", [1e-3, 1e3, 1e15])
-def test_buffers_from_different_data_are_replaced_and_the_first_step_is_undone(tmp_path, input_factor):
+def test_buffers_from_different_data_are_replaced_after_a_reset(tmp_path, input_factor):
     """With one worker and a constant rate, a layer that starts without statistics trains as plain BatchNorm does."""
     batches = [(input_factor * inputs, labels) for inputs, labels in create_batches(0, count=6)]
     model = create_trained_classifier()
     expected = create_trained_classifier()
     optimizer = torch.optim.SGD(expected.parameters(), lr=0.01, momentum=0.9)
-    for batch in batches[1:]:
+    for batch in batches:
         take_step(expected, optimizer, batch)
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+    options = {"rounds": 1, "local_steps": len(batches), "algorithm": ALGORITHM}
     with (
-        start_cluster(tmp_path, model, rounds=1, local_steps=len(batches), algorithm=ALGORITHM) as cluster,
+        start_cluster(tmp_path, model, batch_norm_start="reset", **options) as cluster,
         Worker(model, optimizer, cluster.config.path, index=0) as worker,
     ):
         for batch in worker.iterate(batches):
             take_step(model, optimizer, batch)
     torch.testing.assert_close(list(model.parameters()), list(expected.parameters()), rtol=0, atol=1e-4)
+    assert model[1].running_var.median() / input_factor**2 == pytest.approx(2, rel=0.9)

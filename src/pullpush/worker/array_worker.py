@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from os import PathLike
 from typing import Any, Self
 
+import msgspec
 import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
@@ -17,6 +18,7 @@ from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
+from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormReport, BatchNormState
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -37,7 +39,6 @@ from pullpush.worker.environment import (
 )
 from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_timer import RoundTimer
-from pullpush.worker.statistics_file import StatisticsFile
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
 from pullpush.worker.views import ViewDict
@@ -69,6 +70,10 @@ class Round:
     local_steps: int
     outer_momentum: float
     """Of the step that will commit the round."""
+    min_local_steps: int = 1
+    is_last: bool = False
+    batch_norm: BatchNormState = NO_BATCH_NORM_STATE
+    """The fleet's decisions up to the parent commit."""
 
 
 @dataclass(frozen=True)
@@ -175,7 +180,6 @@ class ArrayWorker:
         if head.is_final:
             self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
-            self.statistics_file.remove_files()
             record_final_model()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
@@ -190,7 +194,16 @@ class ArrayWorker:
         outer_momentum = self._slicing.outer_optimizer.compute_coefficients(
             self.algorithm, head.schedule_round + 1, self.config.run.rounds
         ).momentum
-        self._round = Round(head.round + 1, head.schedule_round, head.model_hash, self._local_steps, outer_momentum)
+        self._round = Round(
+            head.round + 1,
+            head.schedule_round,
+            head.model_hash,
+            self._local_steps,
+            outer_momentum,
+            min_local_steps=self.min_local_steps,
+            is_last=head.schedule_round + 1 >= self.config.run.rounds,
+            batch_norm=head.batch_norm or NO_BATCH_NORM_STATE,
+        )
         return self._round
 
     def declare_classes(self, labels: Iterable[tuple[int, str]]) -> None:
@@ -208,7 +221,13 @@ class ArrayWorker:
 
     @record_wait("training")
     def finish_round(
-        self, step_count: int, learning_rate_sums: float | Mapping[str, float], *, schedule_digest: str = ""
+        self,
+        step_count: int,
+        learning_rate_sums: float | Mapping[str, float],
+        *,
+        schedule_digest: str = "",
+        batch_norm: BatchNormReport | None = None,
+        clipped_step_count: int = 0,
     ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
@@ -236,6 +255,7 @@ class ArrayWorker:
             step_fraction = min(step_count / current.local_steps, 1)
             self._consensus.record_work(self._order_by_tensor(learning_rate_sums), step_fraction)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
+            header = msgspec.structs.replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count)
             refusal = self._upload_until_commit(header)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
@@ -310,7 +330,6 @@ class ArrayWorker:
         copies = CorrectionCopies(self._thread, self._connection) if self.algorithm.drift_gain else None
         self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction, copies)
         self._correction_files.restore_correction(self.verified_commit.round)
-        self.statistics_file = StatisticsFile(directory, reply.manifest.run_id, self.index)
         state = self._committed.state
         self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""

@@ -1,277 +1,327 @@
 """Makes BatchNorm layers train on the fleet's statistics, which under label skew differ from a batch's."""
 
-import itertools
-from contextlib import ExitStack
-from typing import Any
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Literal
 
 import numpy as np
 import torch
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
-from pullpush.algorithm.fleet_statistics import MIN_WINDOW_VALUE_COUNT, FleetStatistics
+from pullpush.algorithm.batch_norm.channel_map import Mask
+from pullpush.algorithm.batch_norm.measurement import MIN_WINDOW_VALUE_COUNT
+from pullpush.algorithm.batch_norm.offsets import measure_offsets
+from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import Doubles
-from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
-from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.protocol.batch_norm import BatchNormReport, FirstLayerSample
+from pullpush.protocol.layout import Array
+from pullpush.worker.array_worker import Round
+from pullpush.worker.state_fields import export_fields, import_fields
+from pullpush.worker.torch.batch_norm_calibration import MAX_SKIPPED_BATCH_COUNT, Calibration, count_calibration_steps
+from pullpush.worker.torch.batch_norm_layers import RedirectedLayers
+from pullpush.worker.torch.batch_norm_report import LayerCatalog
 from pullpush.worker.torch.single_class_detector import SingleClassDetector
+
+
+@dataclass
+class _Progress:
+    """One round. Masks have a value per layer."""
+
+    round: Round
+    is_unmeasured: Mask
+    is_pretrained: Mask
+    """The unmeasured layers whose function must be kept."""
+    phase: Literal["starting", "calibrating", "calibrated", "training"] = "starting"
+    """The first batch with a step shows whether a layer without offsets trains. "calibrated" ends the round."""
+    is_fleet_calibration: bool = False
+    undone_step_count: int = 0
+    skipped_batch_count: int = 0
+    next_record_step_count: int = 0
+    first_layer: FirstLayerSample | None = None
+
+
+@dataclass
+class _LayerHistory:
+    """What the layers keep on their device from round to round."""
+
+    recent_moments: Doubles
+    sums: Doubles
+    value_counts: Doubles
 
 
 class FleetBatchNorm:
     """Applies `FleetStatistics` to a model's layers, from the first `begin_round` until `close`.
 
-    A layer in evaluation mode is not affected, and the buffers of one that stays in it are not changed.
+    A layer in evaluation mode is not affected, and the buffers of one that stays in it are not changed. A trained layer
+    without offsets is first calibrated: its steps count toward the round, but are undone. If the run has never trained
+    that layer, the round is a calibration round, and contributes the measurement instead of an update.
     """
 
     def __init__(self, model: nn.Module, local_steps: int, optimizer: torch.optim.Optimizer | None = None) -> None:
-        self._model = model
         self._optimizer = optimizer
-        self._layers: list[Any] = list(filter(is_batch_norm, model.modules()))
-        self._channel_counts = [len(layer.running_mean) for layer in self._layers]
-        epsilons = [layer.eps for layer in self._layers]
-        self._has_convolution = any(weight.dim() > 2 for weight in model.parameters())
-        self.statistics = FleetStatistics(self._channel_counts, epsilons, local_steps)
-        modules = (
-            module
-            for module in model.modules()
-            if is_batch_norm(module) or dict(nn.Module.named_parameters(module, recurse=False))
-        )
-        modules = (module for module in modules if not isinstance(module, nn.Embedding | nn.EmbeddingBag))
-        self._has_input_candidate = is_batch_norm(next(modules, model))
-        self.statistics.is_data[: self._channel_counts[0]] = self._has_input_candidate
-        self._normalizers: list[Normalizer] = []
-        self._redirected_means: list[Tensor] = []
-        self._redirection = ExitStack()
-        self._recorded_step_count = 0
-        self._next_step_count = 0
-        self._calibration_step_count = 0
-        self._remeasured_indices: set[int] = set()
-        self._deferred_indices: list[int] = []
-        self._detectors: dict[Normalizer, SingleClassDetector] = {}
-        self._round_number = 0
-        self._observed_round_number: int | None = None
+        self.layers = layers = RedirectedLayers(model)
+        self.catalog = LayerCatalog(model, layers.modules)
+        self.statistics = FleetStatistics(layers.channels.counts, layers.epsilons, local_steps)
+        self.statistics.roles.is_data[: layers.channels.counts[0]] = layers.may_normalize_data
+        self._detector = SingleClassDetector(layers.channels)
+        self._calibration = Calibration(np.full((2, layers.channels.total_count), np.nan))
+        self._progress: _Progress
 
-    def begin_round(self, round_number: int, learning_rate: ArrayLike) -> None:
-        """Starts from the model's buffers, which must be the committed ones."""
-        self._adopt_replaced_layers()
-        self._widen_window()
-        # Moving or casting a model replaces its buffers.
-        means = [mean for mean, _ in self._get_buffers()]
-        if list(map(id, means)) != list(map(id, self._redirected_means)):
-            self._redirect_layers(means)
-        for normalizer in self._normalizers:
-            normalizer.reset_averages()
-        counts = [int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self._layers]
-        if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
-            self.statistics.step_factors = self._compute_step_factors(self._optimizer)
-        elif self._optimizer:
-            self.statistics.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
-        self._round_number = round_number
-        self._detect_single_class()
-        self.statistics.begin_round(round_number, _gather(self._get_buffers()), learning_rate, counts)
-        self._calibration_step_count = self.statistics.calibration_step_count
-        self._remeasured_indices.clear()
-        self._prepare_steps(0)
+    @property
+    def may_undo_steps(self) -> bool:
+        """Whether `review_batch` can still return True in this round."""
+        return self._progress.phase in ("starting", "calibrating") and bool(self._find_layers_without_offsets().any())
 
     @property
     def is_calibrating(self) -> bool:
-        """Whether the offsets are being measured on the committed weights, so that the next step may be undone."""
-        return self._calibration_step_count > 0 and self._recorded_step_count == 0
+        """Whether the round must go on, whatever its deadline."""
+        return self._progress.phase == "calibrating"
 
-    def count_calibration_step(self) -> bool:
-        """Call after a step, before `record_steps`. Returns whether to undo it instead, and measure another batch."""
-        self._calibration_step_count -= 1
-        return self.is_calibrating and bool(self.list_called_layers()) and not self._has_other_data_channels()
+    @property
+    def has_ended_round(self) -> bool:
+        """Whether this is a calibration round, and has all of its steps."""
+        return self._progress.phase == "calibrated"
 
-    def discard_overflowed_buffers(self) -> bool:
-        """Like `record_steps`, for a batch without a step: a gradient scaler skips every step that overflows."""
-        return self.is_calibrating and self.statistics.discard_unfit_buffers(self._record(0))
+    def begin_round(self, current: Round, learning_rates: ArrayLike) -> None:
+        """Starts from the model's buffers, which must be the committed ones."""
+        layers, statistics = self.layers, self.statistics
+        layers.redirect()
+        layers.reset_call_order()
+        self._configure_mean_limits(current)
+        buffers = layers.read_buffers()
+        is_unmeasured = self.catalog.create_mask(current.batch_norm.unmeasured_layers)
+        is_trained = statistics.find_trained_layers(buffers) & ~layers.find_barely_trained_layers()
+        is_trained &= ~(is_unmeasured & (current.batch_norm.start == "reset"))
+        statistics.begin_round(current.number, buffers, learning_rates, is_trained)
+        self._progress = _Progress(current, is_unmeasured, is_unmeasured & is_trained)
+        # The rebase has kept the function, so the calibration round's measurement still holds.
+        self._calibration.moments[:, is_unmeasured[layers.channels.layer_indices]] = np.nan
+        statistics.calibrate(self._calibration.moments, has_exact_buffers=True)
+        self._calibration.moments[:] = np.nan
+        if self._calibration.step_count == 0:
+            layers.averages.reset()
+        self._update_frozen_layers()
+        self._load_coefficients()
 
-    def list_called_layers(self) -> list[nn.Module]:
-        """Returns the layers that have normalized a batch with the fleet's statistics in this round."""
-        batch_counts = _gather([[normalizer.batch_count[:1]] for normalizer in self._normalizers])[0]
-        return [layer for layer, count in zip(self._layers, batch_counts, strict=True) if count > 0]
-
-    def set_learning_rates(self, learning_rates: ArrayLike) -> None:
-        """Call between batches, with each parameter group's rate for the next step."""
-        if self.statistics.set_learning_rates(learning_rates):
-            self._load_coefficients()
-
-    def record_steps(self, step_count: int) -> bool:
-        """Call between batches. Returns whether the steps so far must be undone, and the round begun again.
+    def review_batch(self, step_count: int, has_stepped: bool = True) -> bool:
+        """Call after each batch. Returns whether the model and the optimizer must return to the round's start.
 
         It keeps the buffers close to the local model, for the caller's validation.
         """
-        if step_count < self._next_step_count and not self._has_unfrozen_layer():
-            return False
-        has_calibrated = self._recorded_step_count == 0 and self.statistics.calibration_step_count > 0
-        if self._has_other_data_channels():
-            self.statistics.is_data = self._find_data_channels()
-            if has_calibrated:
-                return True
-        batch_counts = self._record(step_count)
-        if self._recorded_step_count == 0 and self.statistics.discard_unfit_buffers(batch_counts):
+        progress = self._progress
+        self.layers.averages.add_batch(is_decaying=not self.may_undo_steps)
+        if self._update_frozen_layers():
+            self._load_coefficients()
+        progress.skipped_batch_count = 0 if has_stepped else progress.skipped_batch_count + 1
+        is_stalled = progress.skipped_batch_count == MAX_SKIPPED_BATCH_COUNT and self._is_pretrained_layer_called()
+        if progress.phase == "starting" and (has_stepped or is_stalled):
+            self._choose_phase()
+        if progress.phase == "calibrating" and (has_stepped or (is_stalled and progress.is_fleet_calibration)):
+            self._continue_calibration(step_count, is_stalled)
             return True
-        if has_calibrated and self._widen_window():
-            return True
-        if has_calibrated:
-            for detector in self._detectors.values():
-                detector.discard_gradients()
-        self._store_buffers(self.statistics.estimate_buffers())
-        self._prepare_steps(step_count)
+        if progress.phase == "training" and has_stepped:
+            self._continue_training(step_count - progress.undone_step_count)
         return False
 
-    def finish_round(self, step_count: int, outer_momentum: float) -> None:
+    def set_learning_rates(self, learning_rates: ArrayLike) -> None:
+        """Call between batches, with each parameter group's rate for the next step."""
+        if self.statistics.rate_factor.set_rates(learning_rates):
+            self._load_coefficients()
+
+    def list_called_layers(self) -> list[nn.Module]:
+        """Returns the layers that have normalized a batch with the fleet's statistics in this round."""
+        is_called = np.isfinite(self.layers.read_layer_values("call_index"))
+        return [layer for layer, flag in zip(self.layers.modules, is_called, strict=True) if flag]
+
+    def finish_round(self, step_count: int) -> BatchNormReport:
         """Sets the buffers to this worker's contribution."""
-        self._record(step_count)
-        for detector in self._detectors.values():
-            if detector.finish_round():
-                self._observed_round_number = self._round_number
-        self._store_buffers(self.statistics.finish_round(outer_momentum))
+        progress, layers, statistics = self._progress, self.layers, self.statistics
+        if progress.phase == "calibrating":  # It goes on in the next round.
+            return BatchNormReport()
+        can_rebase = None
+        if progress.phase == "calibrated":
+            is_reported = progress.is_pretrained[layers.channels.layer_indices]
+            buffers = np.where(is_reported, self._calibration.moments, np.nan)
+            can_rebase = layers.read_layer_values("has_other_affine") == 0
+        else:
+            self._calibration.step_count = 0
+            is_called = self._record(step_count - progress.undone_step_count)
+            self._detector.finish_round(
+                progress.round.number, self._list_biases(), layers.read_layer_values("sample_count")
+            )
+            buffers = np.where(is_called, statistics.finish_round(progress.round.outer_momentum), np.nan)
+            self._widen_window()
+        is_undecided = progress.round.batch_norm.has_centered_inputs is None
+        vote = statistics.mean_limits.has_centered_inputs if is_undecided else None
+        return self.catalog.create_report(layers.store_buffers(buffers), can_rebase, progress.first_layer, vote)
+
+    def reset(self) -> None:
+        """Forgets the earlier rounds, after local training diverged."""
+        self.statistics.reset()
+        self.layers.averages.recent_moments.fill_(torch.nan)
+        self._calibration.step_count = 0
+        self._calibration.moments[:] = np.nan
+
+    def export_state(self) -> dict[str, Array]:
+        """See `StateHolder`."""
+        return export_fields(self._list_state_parts(self._read_layer_history()))
+
+    def import_state(self, state: Mapping[str, Array]) -> None:
+        """See `StateHolder`."""
+        history = self._read_layer_history()
+        import_fields(self._list_state_parts(history), state, resizable_names={"rate_factor.peak_rates"})
+        self.layers.averages.recent_moments.copy_(torch.from_numpy(history.recent_moments))
+        self.layers.averages.sums.copy_(torch.from_numpy(history.sums))
+        self.layers.load_value_counts(history.value_counts)
 
     def close(self) -> None:
         """Gives the layers their own behavior back."""
-        self._redirection.close()
-        self._close_detectors()
+        self.layers.close()
+        self._detector.close()
 
-    def _close_detectors(self) -> None:
-        while self._detectors:
-            self._detectors.popitem()[1].close()
+    def _read_layer_history(self) -> _LayerHistory:
+        averages = self.layers.averages
+        recent_moments, sums = (tensor.cpu().double().numpy() for tensor in (averages.recent_moments, averages.sums))
+        return _LayerHistory(recent_moments, sums, self.layers.read_value_counts())
 
-    def _detect_single_class(self) -> None:
-        """Decides on the previous round if the detectors have observed it, and otherwise has them observe this one."""
-        if self._round_number - 1 == self._observed_round_number:
-            self.statistics.has_single_class = any(
-                detector.has_single_class(normalizer.sample_count[0].item())
-                for normalizer, detector in self._detectors.items()
-            )
-        self._observed_round_number = None
-        self._close_detectors()
-        if self.statistics.has_adaptive_steps and self.statistics.has_single_class is None:
-            for layer, normalizer in zip(self._layers, self._normalizers, strict=True):
-                if isinstance(bias := getattr(layer, "bias", None), Tensor) and bias.requires_grad:
-                    self._detectors[normalizer] = SingleClassDetector(bias)
+    def _list_state_parts(self, layer_history: _LayerHistory) -> dict[str, object]:
+        parts = {"layers": layer_history, "calibration": self._calibration, "single_class": self._detector.observation}
+        return self.statistics.list_state_parts() | parts
 
-    def _has_unfrozen_layer(self) -> bool:
-        """Returns whether a pretrained layer has begun to train, and has seen enough values to be measured."""
-        normalizers = [self._normalizers[index] for index in self._deferred_indices if self._layers[index].training]
-        if not normalizers:
-            return False
-        counts = _gather([[normalizer.batch_count[:1], normalizer.value_count[:1]] for normalizer in normalizers])
-        return bool(counts[0].any() and counts.prod(axis=0)[counts[0] > 0].min() >= MIN_WINDOW_VALUE_COUNT)
+    def _configure_mean_limits(self, current: Round) -> None:
+        limits = self.statistics.mean_limits
+        if current.batch_norm.has_centered_inputs is not None:
+            limits.has_centered_inputs = current.batch_norm.has_centered_inputs
+        if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
+            limits.step_factors = self.layers.compute_step_factors(self._optimizer)
+        elif self._optimizer:
+            limits.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
+        if limits.has_adaptive_steps and limits.has_single_class is None:
+            limits.has_single_class = self._detector.begin_round(current.number, self._list_biases())
 
-    def _find_data_channels(self) -> NDArray[np.bool_]:
-        is_data: NDArray[np.bool_] = _gather([[normalizer.is_hidden] for normalizer in self._normalizers])[0] == 0
-        return is_data
+    def _list_biases(self) -> list[Tensor | None]:
+        return [getattr(layer, "bias", None) for layer in self.layers.modules]
 
-    def _has_other_data_channels(self) -> bool:
-        """Returns whether the data flow contradicts the order of registration, by which a layer normalizes the data."""
-        is_data = self.statistics.is_data
-        return bool(is_data.any()) and not np.array_equal(is_data, self._find_data_channels())
-
-    def _compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
-        """Takes the module before a layer, if its outputs are the layer's channels, to produce the layer's input."""
-        momentum = max(float(group["momentum"]) for group in optimizer.param_groups)
-        previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
-        factors = np.full(len(self._layers), np.inf)
-        for index, layer in enumerate(self._layers):
-            weight = dict(previous_modules.get(layer, nn.Module()).named_parameters(recurse=False)).get("weight")
-            if weight is not None and weight.dim() > 1 and len(weight) == self._channel_counts[index]:
-                # The curvature is the squared norm of the inputs' mean, which the weights project on a channel.
-                divisor = (1 - momentum) * weight.detach().float().square().mean().item()
-                factors[index] = 1 / divisor if divisor > 0 else np.inf
-        return factors
-
-    def _widen_window(self) -> bool:
-        """Returns whether the largest batch is too small for the window. Only `begin_round` may follow True."""
-        if not self._normalizers:
-            return False
-        value_counts = _gather([[normalizer.value_count[:1]] for normalizer in self._normalizers])[0]
-        if not self.statistics.widen_window(float(np.min(value_counts, where=value_counts > 1, initial=2**31))):
-            return False
-        for normalizer in self._normalizers:
-            normalizer.averaging_rate = self.statistics.averaging_rate
-        return True
-
-    def _adopt_replaced_layers(self) -> None:
-        """The script may have replaced the layers, as `convert_sync_batchnorm` does."""
-        layers: list[Any] = list(filter(is_batch_norm, self._model.modules()))
-        if layers != self._layers and [len(layer.running_var) for layer in layers] == self._channel_counts:
-            self._layers = layers
-            self._redirection.close()
-            self._redirected_means = []
-
-    def _redirect_layers(self, means: list[Tensor]) -> None:
-        self._redirection.close()
-        self._redirected_means = means
-        self._normalizers = []
-        handlers = {}
-        call_counts: dict[torch.device, Tensor] = {}
-        for layer, mean in zip(self._layers, means, strict=True):
-            is_input_candidate = self._has_input_candidate and not self._normalizers
-            first_index = torch.full((1,), float(len(call_counts) * len(means)), device=mean.device)
-            call_count = call_counts.setdefault(mean.device, first_index.float())
-            normalizer = Normalizer(mean, layer.eps, self.statistics.averaging_rate, call_count, is_input_candidate)
-            self._normalizers.append(normalizer)
-            handlers[layer] = normalizer.normalize
-        self._redirection.enter_context(redirect_calls(self._model, handlers))
-
-    def _get_buffers(self) -> list[list[Tensor]]:
-        # A redirected layer's attribute `running_mean` is an alias, not the buffer.
-        return [[layer._buffers["running_mean"], layer._buffers["running_var"]] for layer in self._layers]
-
-    def _record(self, step_count: int) -> Doubles:
-        """Returns each channel's batch count."""
-        values = _gather(
-            [[normalizer.mean, normalizer.variance, normalizer.batch_count] for normalizer in self._normalizers]
+    def _update_frozen_layers(self) -> bool:
+        """Returns whether they have changed."""
+        roles = self.statistics.roles
+        previous, roles.is_frozen = (
+            roles.is_frozen,
+            self.layers.find_frozen_layers()[self.layers.channels.layer_indices],
         )
-        batch_counts: Doubles = values[2]
-        has_deferred_calls = batch_counts[self.statistics.is_deferred].any()
-        if self._recorded_step_count == 0 or has_deferred_calls:
-            self._record_calls()
-        if has_deferred_calls:
-            is_fit = self.statistics.judge_deferred_layers(values[:2], batch_counts)
-            values[:, is_fit] = 0
-            self._remeasured_indices = set(self._list_layer_indices(is_fit))
-            for index in self._remeasured_indices:
-                self._normalizers[index].reset_averages()
-        self.statistics.record(step_count, values[:2], batch_counts)
-        return batch_counts
+        return not np.array_equal(previous, roles.is_frozen)
 
-    def _record_calls(self) -> None:
-        indices, value_counts, sample_counts = _gather(
-            [[part.call_index[:1], part.value_count[:1], part.sample_count[:1]] for part in self._normalizers]
+    def _find_layers_without_offsets(self) -> Mask:
+        return self.layers.channels.find_layers(self.statistics.lacks_offsets & ~self.statistics.roles.is_frozen)
+
+    def _find_called_layers(self) -> Mask:
+        return np.isfinite(self.layers.read_layer_values("call_index")) & ~self.layers.find_frozen_layers()
+
+    def _is_pretrained_layer_called(self) -> bool:
+        is_candidate = self._progress.is_pretrained & self._find_layers_without_offsets()
+        return bool(is_candidate.any() and (is_candidate & self._find_called_layers()).any())
+
+    def _choose_phase(self) -> None:
+        progress = self._progress
+        is_calibrating = (
+            self.may_undo_steps and (self._find_layers_without_offsets() & self._find_called_layers()).any()
         )
-        self.statistics.call_order = np.argsort(indices)[: np.isfinite(indices).sum()].tolist()
-        self.statistics.is_convolutional = self._has_convolution & (value_counts > sample_counts)
+        progress.is_fleet_calibration = not progress.round.is_last and self._is_pretrained_layer_called()
+        if is_calibrating and count_calibration_steps(progress.round, 1, progress.is_fleet_calibration) > 0:
+            progress.phase = "calibrating"
+            return
+        progress.phase = "training"
+        progress.next_record_step_count = self.statistics.window
+        self._calibration.step_count = 0
+        if (progress.is_unmeasured & ~progress.is_pretrained).any():  # Only this batch has seen the committed weights.
+            self._sample_first_layer(self._read_moments(accepts_outliers=True)[0], ~progress.is_pretrained)
 
-    def _list_layer_indices(self, channel_mask: NDArray[np.bool_]) -> list[int]:
-        indices: list[int] = np.flatnonzero(channel_mask[np.cumsum(self._channel_counts) - 1]).tolist()
-        return indices
-
-    def _prepare_steps(self, step_count: int) -> None:
-        self._recorded_step_count = step_count
-        self._next_step_count = self.statistics.get_next_step_count(step_count)
-        if not self.is_calibrating:
-            self.statistics.defer_uncalled_layers()
-        self._deferred_indices = [*self._list_layer_indices(self.statistics.is_deferred), *self._remeasured_indices]
-        self._remeasured_indices.clear()
+    def _continue_calibration(self, step_count: int, is_stalled: bool) -> None:
+        progress, calibration = self._progress, self._calibration
+        calibration.step_count += step_count - progress.undone_step_count
+        progress.undone_step_count = step_count
+        self._widen_window()
+        if self._update_data_channels():  # The batches so far have seen other coefficients.
+            self.layers.averages.reset()
+        elif is_stalled or calibration.step_count >= count_calibration_steps(
+            progress.round, self.statistics.window, progress.is_fleet_calibration
+        ):
+            self._finish_calibration()
         self._load_coefficients()
 
+    def _finish_calibration(self) -> None:
+        progress = self._progress
+        moments, _ = self._read_moments(accepts_outliers=True)
+        self._sample_first_layer(moments, progress.is_pretrained)
+        self.statistics.calibrate(moments)
+        self._calibration.step_count = 0
+        self._detector.discard_gradients()
+        self.layers.averages.reset()
+        progress.next_record_step_count = self.statistics.window
+        progress.phase = "calibrated" if progress.is_fleet_calibration else "training"
+        if progress.is_fleet_calibration:
+            self._calibration.moments = moments
+
+    def _continue_training(self, step_count: int) -> None:
+        """`step_count` leaves out the undone steps."""
+        if step_count >= self._progress.next_record_step_count or self._has_unfrozen_layer():
+            self._record(step_count)
+            self.layers.store_buffers(self.statistics.estimate_buffers())
+            self._progress.next_record_step_count = self.statistics.get_next_step_count(step_count)
+            self._load_coefficients()
+        if (self._progress.is_pretrained & self._find_layers_without_offsets()).any():
+            self.layers.reset_call_order()  # A backbone that is unfrozen later then precedes its head.
+
+    def _has_unfrozen_layer(self) -> bool:
+        """Returns whether a layer without offsets has begun to train, and has seen enough values to be measured."""
+        if not self.statistics.lacks_offsets.any():
+            return False
+        is_waiting = self._find_layers_without_offsets() & [layer.training for layer in self.layers.modules]
+        if not is_waiting.any():
+            return False
+        call_counts = np.array([part[0] for part in self.layers.channels.split_layers(self._read_moments()[1])])
+        value_counts = (call_counts * self.layers.read_value_counts())[is_waiting & (call_counts > 0)]
+        return bool(len(value_counts) and value_counts.min() >= MIN_WINDOW_VALUE_COUNT)
+
+    def _read_moments(self, accepts_outliers: bool = False) -> tuple[Doubles, Doubles]:
+        moments, call_counts = self.layers.averages.read_moments(accepts_outliers)
+        is_frozen = self.statistics.roles.is_frozen
+        return np.where(is_frozen, np.nan, moments), call_counts * ~is_frozen
+
+    def _record(self, step_count: int) -> Mask:
+        """Returns the channels that have been measured in this round."""
+        statistics = self.statistics
+        self._update_data_channels()
+        moments, call_counts = self._read_moments()
+        self._sample_first_layer(moments, self._progress.is_pretrained & self._find_layers_without_offsets())
+        statistics.record(step_count, moments * (1 - (1 - statistics.averaging_rate) ** call_counts), call_counts)
+        return call_counts > 0
+
+    def _sample_first_layer(self, moments: Doubles, is_candidate: Mask) -> None:
+        """Finds the first layer, and samples it for the fleet's checks if it is an unmeasured candidate."""
+        progress, statistics = self._progress, self.statistics
+        is_candidate = is_candidate & progress.is_unmeasured
+        if not is_candidate.any() and statistics.mean_limits.has_centered_inputs is not None:
+            return
+        index = self.layers.find_first_layer()
+        statistics.roles.first_channel = sum(self.layers.channels.counts[: index or 0])
+        if index is not None and is_candidate[index] and progress.first_layer is None:
+            offsets = measure_offsets(statistics.channels.encode(moments), statistics.committed)
+            layer_offsets = statistics.channels.split_layers(offsets)[index]
+            progress.first_layer = self.catalog.create_sample(index, layer_offsets, bool(progress.is_pretrained[index]))
+
+    def _update_data_channels(self) -> bool:
+        """Returns whether the data flow has contradicted the order of registration: see hidden_channels.py."""
+        is_data = self.statistics.roles.is_data
+        if not is_data.any() or not (is_data & (is_hidden := self.layers.read_hidden_channels())).any():
+            return False
+        self.statistics.set_data_channels(is_data & ~is_hidden)
+        return True
+
+    def _widen_window(self) -> None:
+        value_counts = self.layers.read_value_counts()
+        self.statistics.measurement.widen_window(float(np.min(value_counts, where=value_counts > 1, initial=2**31)))
+
     def _load_coefficients(self) -> None:
-        parts = torch.from_numpy(self.statistics.compute_coefficients()).split(self._channel_counts, dim=1)
-        for normalizer, part in zip(self._normalizers, parts, strict=True):
-            torch._foreach_copy_(normalizer.coefficients, part.unbind())
-
-    def _store_buffers(self, statistics: Doubles) -> None:
-        parts = np.split(statistics, np.cumsum(self._channel_counts[:-1], dtype=np.int64), axis=1)
-        for buffers, part in zip(self._get_buffers(), parts, strict=True):
-            if np.isfinite(part).all():
-                for buffer, values in zip(buffers, torch.from_numpy(part), strict=True):
-                    buffer.copy_(values)
-
-
-def _gather(tensors_by_layer: list[list[Tensor]]) -> Doubles:
-    """Returns a row for each of a layer's tensors, with one transfer from the device."""
-    device = tensors_by_layer[0][0].device
-    joined = torch.cat([torch.stack(tensors).to(device) for tensors in tensors_by_layer], dim=1)
-    return joined.cpu().double().numpy()
+        self.layers.load_coefficients(self.statistics.compute_coefficients(), self.statistics.averaging_rate)

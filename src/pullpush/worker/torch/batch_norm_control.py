@@ -1,21 +1,35 @@
-"""All that a round does for BatchNorm: the fleet's statistics, calibration, undone steps and their budget."""
+"""All that a round does for BatchNorm: the fleet's statistics, calibration, the gradient clip and the refusals."""
 
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import nn
 
-from pullpush.algorithm.kernels import Doubles
 from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.protocol.batch_norm import BatchNormReport, unpack_mask
+from pullpush.protocol.layout import Array
 from pullpush.worker.array_worker import Round
+from pullpush.worker.state_fields import export_fields, import_fields
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_calls import check_redirectable, is_batch_norm
 from pullpush.worker.torch.bypass_detector import BypassDetector
+from pullpush.worker.torch.gradient_clip import GradientClip
 from pullpush.worker.torch.tensors import get_learning_rate
 
-Verdict = Literal["keep", "undo", "restart"]
-"""What happens to the round's steps so far. "restart" undoes them and calls `begin_round` again."""
+_MAX_UNMEASURED_ROUND_COUNT = 3
+"""A layer's other callers can be late for a round, or unfreeze it a round later."""
+_PREFIX = "control."
+
+
+@dataclass
+class _ControlState:
+    call_round_counts: NDArray[np.int64]
+    """By layer index: the consecutive commits that have included this worker's measurement of it."""
+    average_gradient_norm: float = 0.0
 
 
 class BatchNormControl:
@@ -30,94 +44,105 @@ class BatchNormControl:
             check_redirectable(model)
             if any(map(is_batch_norm, model.modules())):
                 self._fleet = FleetBatchNorm(model, config.run.local_steps, optimizer)
+        self._clip = GradientClip(optimizer)
         self._bypass_detector: BypassDetector | None = None
-        self._excess_step_count = 0
-        """The steps that a warm start has undone, less those that rounds have lacked since."""
+        self._call_round_counts = np.zeros(len(self._fleet.catalog.layers) if self._fleet else 0, np.int64)
+        self._callers = b""
 
     @property
     def may_undo_steps(self) -> bool:
-        """Whether the optimizer's state must be copied after `begin_round`."""
-        return self._fleet is not None and self._fleet.is_calibrating
+        """Whether the optimizer's state of the round's start must be kept."""
+        return self._fleet is not None and self._fleet.may_undo_steps
 
-    def begin_round(self, current: Round) -> None:
+    def begin_round(self, current: Round, peak_learning_rates: list[float]) -> None:
         """Call when the model holds the round's start, and the optimizer the rates of its first step."""
         if self._fleet:
-            self._fleet.begin_round(current.number, self._get_learning_rates())
+            self._check_callers(self._fleet, current)
+            self._fleet.statistics.rate_factor.raise_peak_rates(peak_learning_rates)
+            self._fleet.begin_round(current, self._get_learning_rates())
+            self._clip.take_clipped_count()
         if self._config.algorithm.batch_norm == "fleet":
             self._bypass_detector = BypassDetector(self._model)
+
+    def begin_step(self) -> None:
+        """Call once before each optimizer step of a round. It can run inside a compiled function."""
+        if self._fleet and self._config.run.clip_gradients is not False:
+            self._clip.clip_gradients()
 
     def record_step(self) -> None:
         """Call after each optimizer step. It can run inside a compiled function."""
         if self._bypass_detector:
             self._check_bypass(self._bypass_detector)
 
-    def review_steps(self, step_count: int, is_round_over: Callable[[int], bool], *, must_restart: bool) -> Verdict:
-        """Call after a batch with an optimizer step. `must_restart` says that the steps had a wrong rate."""
-        if not self._fleet:
-            return "restart" if must_restart else "keep"
-        was_calibrating = self._fleet.is_calibrating
-        # A slow worker that went on would miss the next round too, and would then have to calibrate again.
-        min_step_count = min(self._config.min_local_steps, self._config.run.local_steps - 1)
-        if not must_restart and self._fleet.count_calibration_step() and not is_round_over(min_step_count):
-            return "undo"
-        if self._fleet.record_steps(step_count) or must_restart:
-            return "restart"
-        if was_calibrating and self._fleet.list_called_layers():
-            return "undo"  # It used the committed statistics alone, on which a deep network can diverge.
-        return "keep"
+    def review_batch(self, step_count: int, has_stepped: bool) -> bool:
+        """Call after each batch. Returns whether to undo the steps so far, which still count toward the round."""
+        must_undo = self._fleet is not None and self._fleet.review_batch(step_count, has_stepped)
+        if must_undo:
+            self._clip.take_clipped_count()
+        return must_undo
 
-    def review_skipped_batch(self) -> Verdict:
-        """Call after a batch without an optimizer step."""
-        return "restart" if self._fleet and self._fleet.discard_overflowed_buffers() else "keep"
-
-    def record_undone_steps(self, current: Round, step_count: int) -> None:
-        """Call before `step_count` steps are undone."""
-        if current.number == 1:
-            self._excess_step_count += step_count
-
-    def has_used_step_budget(self, current: Round, step_count: int) -> bool:
-        """Undone steps count toward the last rounds, since a loop may stop after `rounds * local_steps` steps."""
-        run = self._config.run
-        later_round_count = run.rounds - current.schedule_round - 1
-        is_used = step_count + self._excess_step_count >= run.local_steps + later_round_count * (run.local_steps - 1)
-        # A short round 1 would lower the next deadline, so it is shortened only if it is the last and that suffices.
-        can_shorten = current.number > 1 or (later_round_count == 0 and self._excess_step_count < run.local_steps)
-        return is_used and step_count > 0 and can_shorten
+    def is_round_over(self, current: Round, step_count: int, is_due: Callable[[int], bool]) -> bool:
+        """Returns the result of `is_due`, except in a calibration, whose length no clock decides."""
+        is_over = is_due(step_count)
+        if self._fleet and self._fleet.is_calibrating:
+            return step_count >= current.local_steps
+        return is_over or (self._fleet is not None and self._fleet.has_ended_round)
 
     def prepare_step(self) -> None:
         """Call between batches, when the optimizer has the rates of the next step."""
         if self._fleet:
             self._fleet.set_learning_rates(self._get_learning_rates())
 
-    def finish_round(self, current: Round, step_count: int, min_local_steps: int) -> int:
-        """Sets the buffers to this worker's contribution. Returns the step count to report."""
-        if self._fleet:
-            self._fleet.finish_round(step_count, current.outer_momentum)
-        reported_count = step_count
-        if self.has_used_step_budget(current, step_count):  # The undone steps make up for any below the minimum.
-            reported_count = max(step_count, min_local_steps)
-        missing_count = max(self._config.run.local_steps - step_count, 0)
-        self._excess_step_count = max(self._excess_step_count - missing_count, 0)
-        return reported_count
+    def finish_round(self, step_count: int) -> tuple[BatchNormReport | None, int]:
+        """Sets the buffers to this worker's contribution. Returns its report, and the number of clipped steps."""
+        if not self._fleet:
+            return None, 0
+        report = self._fleet.finish_round(step_count)
+        self._callers = report.callers
+        return report, self._clip.take_clipped_count()
+
+    def record_inclusion(self) -> None:
+        """Call if the commit has included the contribution."""
+        is_called = unpack_mask(self._callers, len(self._call_round_counts))
+        self._call_round_counts = (self._call_round_counts + 1) * is_called
 
     def reset(self) -> None:
         """Forgets the earlier rounds, after local training diverged."""
         if self._fleet:
-            self._fleet.statistics.reset()
+            self._fleet.reset()
 
-    def export_statistics(self) -> Doubles | None:
-        """Returns what a restarted worker loads from its `StatisticsFile`."""
-        return self._fleet.statistics.export_state() if self._fleet else None
+    def export_state(self) -> dict[str, Array]:
+        """See `StateHolder`."""
+        if not self._fleet:
+            return {}
+        own = _ControlState(self._call_round_counts, float(self._clip.average_norm))
+        return self._fleet.export_state() | export_fields({"control": own})
 
-    def import_statistics(self, state: Doubles | None) -> None:
-        """Adopts a result of `export_statistics`."""
-        if self._fleet and state is not None:
-            self._fleet.statistics.import_state(state)
+    def import_state(self, state: Mapping[str, Array]) -> None:
+        """See `StateHolder`."""
+        if not self._fleet:
+            return import_fields({}, state)
+        own = _ControlState(self._call_round_counts)
+        import_fields({"control": own}, {name: array for name, array in state.items() if name.startswith(_PREFIX)})
+        self._fleet.import_state({name: array for name, array in state.items() if not name.startswith(_PREFIX)})
+        self._call_round_counts = own.call_round_counts
+        self._clip.average_norm.fill_(own.average_gradient_norm)
 
     def close(self) -> None:
         """Gives the layers their own behavior back. It can be called again."""
         if self._fleet:
             self._fleet.close()
+
+    def _check_callers(self, fleet: FleetBatchNorm, current: Round) -> None:
+        """Only a layer's own callers stop, so that no other worker can end the run by claiming to call one."""
+        for index in current.batch_norm.unmeasured_layers:
+            if self._call_round_counts[index] >= _MAX_UNMEASURED_ROUND_COUNT:
+                raise ConfigError(
+                    f"BatchNorm layer {fleet.catalog.layers[index].name!r} gets no statistics, because at most "
+                    f"2f = {2 * self._config.byzantine_count} workers have called it in each of the last "
+                    f"{_MAX_UNMEASURED_ROUND_COUNT} rounds; call it on more workers, lower "
+                    "algorithm.byzantine_fraction, or replace it by GroupNorm or LayerNorm"
+                )
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _check_bypass(self, detector: BypassDetector) -> None:

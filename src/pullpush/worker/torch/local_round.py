@@ -10,9 +10,10 @@ import torch
 from torch import nn
 
 from pullpush.errors import ConfigError
+from pullpush.protocol.batch_norm import BatchNormReport
 from pullpush.worker.array_worker import Outcome, Round
 from pullpush.worker.round_arrays import RoundArrays
-from pullpush.worker.torch.batch_norm_control import BatchNormControl, Verdict
+from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.divergence import DivergenceMonitor
 from pullpush.worker.torch.drift_correction import DriftCorrection
@@ -31,6 +32,8 @@ class LocalWork:
     step_count: int
     learning_rate_sums: dict[str, float]
     schedule_digest: str
+    batch_norm: BatchNormReport | None
+    clipped_step_count: int
 
 
 class LocalRound:
@@ -106,22 +109,27 @@ class LocalRound:
             self.batch_count += 1
             yield batch
 
-    def finish(self, min_local_steps: int, on_stored: Callable[[], None] | None = None) -> LocalWork:
+    def finish(self, on_stored: Callable[[], None] | None = None) -> LocalWork:
         """Stores the local model in the flat arrays, and then calls `on_stored`."""
         assert self.round is not None
         check_ownership(self._model, self._optimizer)
         self._write_back_detector.check_weights()
-        step_count = self._batch_norm.finish_round(self.round, self.step_count, min_local_steps)
+        report, clipped_step_count = self._batch_norm.finish_round(self.step_count)
         store_local_model(self._model, self._arrays)
         if on_stored:
             on_stored()
             self._schedule.check_rates()
         if self._divergence.has_overflowed:
             self._arrays.parameters[0] = np.nan
-        return LocalWork(step_count, self._correction.get_learning_rate_sums(), self._schedule.compute_digest())
+        # A calibration round in which a scaler skips every step must still deliver its measurement.
+        step_count = max(self.step_count, self.round.min_local_steps if report and report.is_calibration else 0)
+        rate_sums = self._correction.get_learning_rate_sums()
+        return LocalWork(step_count, rate_sums, self._schedule.compute_digest(), report, clipped_step_count)
 
     def apply_outcome(self, outcome: Outcome) -> None:
         """Resets whatever a diverged round has left behind."""
+        if outcome.is_included:
+            self._batch_norm.record_inclusion()
         reason = self._divergence.find_reset_reason(outcome, self.step_count)
         if reason:
             self._rollback.reset()
@@ -135,6 +143,8 @@ class LocalRound:
                 "optimizer.step() after the run has ended would change the final model; put a prefetcher inside "
                 "iterate(), not around it, or close the Worker before training further"
             )
+        if self.round and not self._is_stepping:
+            self._batch_norm.begin_step()
         self._is_stepping = True
         if self._schedule.has_new_groups:
             self._schedule.adopt_new_groups()
@@ -160,45 +170,46 @@ class LocalRound:
         """Returns whether the round needs another batch, and then sets the learning rate for it."""
         self._schedule.check_rates()
         has_stepped = self._batch_step_count > 0
-        verdict = self._review_steps(current, is_round_over) if has_stepped else self._batch_norm.review_skipped_batch()
-        if verdict != "keep":
-            self._batch_norm.record_undone_steps(current, self.step_count)
-            self._rollback.restore_round_start()
-            self._load_start()
-            if verdict == "restart":
-                self._prepare_round(current)
+        if has_stepped and self._has_used_wrong_rate(current):
+            self._undo_steps()
+            self._prepare_round(current)
             return True
-        if has_stepped:
+        if self._batch_norm.review_batch(self.step_count, has_stepped):
+            self._undo_steps()
+        elif has_stepped:
             self._rollback.discard_round_start()
         elif not self._divergence.record_skipped_batch(self.step_count):
             return True
         if self._divergence.has_overflowed:
             # The loop skips every step from here on. The servers refuse this update, which resets the worker.
             self.step_count = current.local_steps
-        if is_round_over(self.step_count) or self._batch_norm.has_used_step_budget(current, self.step_count):
+        if self._batch_norm.is_round_over(current, self.step_count, is_round_over):
             return False
         self._schedule.begin_step(self.step_count)
         self._batch_norm.prepare_step()
         return True
 
-    def _review_steps(self, current: Round, is_round_over: Callable[[int], bool]) -> Verdict:
+    def _has_used_wrong_rate(self, current: Round) -> bool:
         batch_step_count, self._batch_step_count = self._batch_step_count, 0
         self._divergence.record_stepped_batch()
         self._write_back_detector.record_batch()
         # The scheduler's unit shows only after a worker's first step.
-        has_wrong_rate = self._schedule.infer_unit(batch_step_count) and current.schedule_round > 0
-        return self._batch_norm.review_steps(self.step_count, is_round_over, must_restart=has_wrong_rate)
+        return self._schedule.infer_unit(batch_step_count) and current.schedule_round > 0
+
+    def _undo_steps(self) -> None:
+        self._rollback.restore_round_start()
+        self._load_start()
 
     def _load_start(self) -> None:
         load_start(self._model, self._arrays)
         self._write_back_detector.record_weights()
         self._correction = DriftCorrection(self._model, self._optimizer, self._arrays)
-        self.step_count = 0
 
     def _prepare_round(self, current: Round) -> None:
+        self.step_count = 0
         parameters = select_averaged_parameters(self._model, self._arrays.algorithm.second_moment)
         self._average_second_moments = partial(
             average_second_moments, self._optimizer, parameters, linear_weight=find_linear_weight(self._model)
         )
         self._schedule.begin_round(current.schedule_round)
-        self._batch_norm.begin_round(current)
+        self._batch_norm.begin_round(current, self._schedule.get_peak_rates())

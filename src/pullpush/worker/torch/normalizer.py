@@ -10,7 +10,7 @@ from pullpush.worker.torch.hidden_channels import find_hidden_channels
 
 
 class Normalizer:
-    """Normalizes batches and averages their statistics.
+    """Normalizes batches, and averages their statistics until `BatchAverages` takes them.
 
     The output depends on no state that a forward pass changes, so activation checkpointing recomputes it exactly.
     """
@@ -19,12 +19,12 @@ class Normalizer:
         self,
         running_mean: Tensor,
         epsilon: float,
-        averaging_rate: float,
+        own_affine: tuple[Tensor | None, Tensor | None],
         call_count: Tensor,
         is_input_candidate: bool = False,
     ) -> None:
         self.epsilon = epsilon
-        self.averaging_rate = averaging_rate
+        self.averaging_rate = 1.0
         self._zeros = torch.zeros_like(running_mean, dtype=torch.promote_types(running_mean.dtype, torch.float32))
         self._ones = self._zeros + 1
         self.coefficients = [self._zeros.clone() for _ in range(3)]
@@ -37,6 +37,9 @@ class Normalizer:
         """1 for a channel that an earlier layer has computed, and 0 for one of the data."""
         self.call_index = self._zeros + torch.inf
         """The value of `call_count`, which the layers on a device share, at this layer's first call."""
+        self.has_other_affine = self._zeros.clone()
+        """1 if a call had another gain or bias than the layer's parameters `own_affine`."""
+        self._own_gain, self._own_bias = own_affine
         self._call_count = call_count
         self._has_call_index = False
         self._is_input_candidate = is_input_candidate
@@ -46,8 +49,15 @@ class Normalizer:
         """Discards the batches so far."""
         torch._foreach_zero_([self.mean, self.variance, self.batch_count])
 
+    def reset_call_index(self) -> None:
+        """Makes the next call count as the first."""
+        self.call_index.fill_(torch.inf)
+        self._has_call_index = False
+
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
+        if gain is not self._own_gain or bias is not self._own_bias:
+            self.has_other_affine.fill_(1)
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
         self.value_count.clamp_(min=inputs.numel() // self.mean.numel())

@@ -108,11 +108,15 @@ def store_local_model(model: nn.Module, arrays: RoundArrays) -> None:
     tensors = get_tensors(model)
     synchronized_ids = {id(tensors[spec.name]) for spec in arrays.layout.specs}
     for name, tensor in tensors.items():
-        if is_parameter(tensor) and id(tensor) not in synchronized_ids:
-            raise ConfigError(
-                f"parameter {name!r} was added after Worker(), so it would be neither averaged nor exported; create it "
-                "before the Worker, with lr=0 until it should train"
-            )
+        if id(tensor) in synchronized_ids:
+            continue
+        kind, advice = "buffer", "or register it with persistent=False"
+        if is_parameter(tensor):
+            kind, advice = "parameter", "with lr=0 until it should train"
+        raise ConfigError(
+            f"{kind} {name!r} was added after Worker(), so it would be neither averaged nor exported; create it before "
+            f"the Worker, {advice}"
+        )
     for spec in arrays.layout.get_specs("parameter") + arrays.layout.get_specs("buffer"):
         convert_to_tensor(arrays.tensors[spec.name]).copy_(tensors[spec.name])
     for spec in arrays.layout.get_specs("constant"):

@@ -79,7 +79,6 @@ class Worker:
         select_unit(scheduler, scheduler_unit, config.run.rounds, config.run.local_steps)
         self._batch_norm = BatchNormControl(model, optimizer, config)
         self.array_worker = ArrayWorker(convert_to_arrays(tensors), cluster_file, specs=specs, index=index)
-        self._batch_norm.import_statistics(self.array_worker.statistics_file.load_state())
         self.config = self.array_worker.config
         self.index = self.array_worker.index
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
@@ -152,10 +151,12 @@ class Worker:
         self._local_round.begin(self.array_worker.begin_round())
 
     def _finish_round(self) -> None:
-        work = self._local_round.finish(self.array_worker.min_local_steps, self._on_round_end)
+        work = self._local_round.finish(self._on_round_end)
         outcome = self.array_worker.finish_round(
-            work.step_count, work.learning_rate_sums, schedule_digest=work.schedule_digest
+            work.step_count,
+            work.learning_rate_sums,
+            schedule_digest=work.schedule_digest,
+            batch_norm=work.batch_norm,
+            clipped_step_count=work.clipped_step_count,
         )
         self._local_round.apply_outcome(outcome)
-        if (state := self._batch_norm.export_statistics()) is not None:
-            self.array_worker.statistics_file.save_state(state)

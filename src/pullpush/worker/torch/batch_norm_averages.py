@@ -1,0 +1,81 @@
+"""Averages the batches' BatchNorm statistics without their outliers: see journal/batch-norm-outliers.md."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from pullpush.algorithm.batch_norm.channel_map import ChannelMap
+from pullpush.algorithm.kernels import Doubles
+from pullpush.worker.torch.normalizer import Normalizer
+
+MAX_DEVIATION_FACTOR = 2.0
+"""Two batches agree in a layer if, in half of its channels, one's root mean square distance from the other's mean is
+within this factor of the other's deviation. No exact test exists: a valid rare class looks like a corrupt batch."""
+RECENT_BATCH_COUNT = 6
+MIN_AGREEING_COUNT = 2
+"""A batch that agrees with fewer of the recent ones is an outlier. So a lasting change counts from its third batch."""
+
+
+class BatchAverages:
+    """The moving averages of all layers, on the first layer's device. Only `read_moments` waits for that."""
+
+    def __init__(self, channels: ChannelMap, normalizers: Sequence[Normalizer]) -> None:
+        self._normalizers = normalizers
+        template = torch.cat([normalizer.mean.to(normalizers[0].mean.device) for normalizer in normalizers])
+        self._layer_indices = torch.tensor(channels.layer_indices, device=template.device)
+        self._channel_counts = template.new_tensor(channels.counts)
+        self._epsilons = template.new_tensor([part.epsilon for part in normalizers])[self._layer_indices]
+        self.recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
+        """Of each layer's last batches, newest first, including outliers."""
+        self.sums = template.new_zeros(5, len(template))
+        """The weighted means, the weighted variances, the weights, and all forward calls and batches."""
+
+    def add_batch(self, is_decaying: bool = True) -> None:
+        """Takes what the normalizers have seen since the last call. Unless `is_decaying`, batches weigh the same."""
+        tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in self._normalizers]
+        pending = torch.cat([tensor.to(self.sums.device) for tensor in tensors]).view(3, -1)
+        torch._foreach_zero_(tensors)
+        weights = 1 - (1 - self._normalizers[0].averaging_rate) ** pending[2]
+        moments = pending[:2] / weights  # NaN for a layer that has not been called
+        is_valid, is_typical = self._judge_batch(moments)
+        weights *= is_typical
+        if is_decaying:
+            self.sums[:3] *= 1 - weights
+        self.sums += torch.stack([*(weights * moments), weights, pending[2], is_valid]).where(is_valid, 0)
+        shifted = torch.cat([moments[None], self.recent_moments[:-1]])
+        shifted[1] = moments.where(shifted[1].isnan(), shifted[1])  # A first batch counts twice, to confirm the second.
+        self.recent_moments = shifted.where(is_valid, self.recent_moments)
+
+    def read_moments(self, accepts_outliers: bool = False) -> tuple[Doubles, Doubles]:
+        """Returns the averages and each channel's forward calls since `reset`; NaN and 0 without a measurement.
+
+        A layer that has had nothing but outliers gets their median, if they are several or `accepts_outliers`.
+        """
+        sums = self.sums.cpu().double().numpy()
+        moments = sums[:2] / np.where(sums[2] > 0, sums[2], np.nan)
+        has_only_outliers = (sums[2] == 0) & (sums[4] > (0 if accepts_outliers else MIN_AGREEING_COUNT))
+        if has_only_outliers.any():
+            recent = self.recent_moments.cpu().double().numpy()[..., has_only_outliers]
+            is_current = np.arange(RECENT_BATCH_COUNT)[:, None, None] < sums[4, has_only_outliers]
+            moments[:, has_only_outliers] = np.nanmedian(np.where(is_current, recent, np.nan), axis=0)
+        return moments, sums[3] * np.isfinite(moments[0])
+
+    def reset(self) -> None:
+        """Discards the batches so far, except as the reference for outliers."""
+        self.sums.zero_()
+        for normalizer in self._normalizers:
+            normalizer.reset_averages()
+
+    def _judge_batch(self, moments: Tensor) -> tuple[Tensor, Tensor]:
+        """Returns the channels of the layers whose moments are finite, and of those in which they are no outlier."""
+        means, variances = self.recent_moments.unbind(1)
+        ratios = (means - moments[0]).square_().add_(moments[1] + self._epsilons).div_(variances + self._epsilons)
+        # Single channels are not judged, since a rare feature or a nearly dead channel is an outlier whenever it fires.
+        is_close = ratios.clamp(MAX_DEVIATION_FACTOR**-2, MAX_DEVIATION_FACTOR**2) == ratios
+        flags = torch.cat([moments.sum(0, keepdim=True).isfinite(), is_close]).to(ratios.dtype)
+        counts = flags.new_zeros(len(flags), len(self._channel_counts)).index_add_(1, self._layer_indices, flags)
+        is_valid = counts[0] == self._channel_counts
+        is_typical = is_valid & ((2 * counts[1:] >= self._channel_counts).sum(0) >= MIN_AGREEING_COUNT)
+        return is_valid[self._layer_indices], is_typical[self._layer_indices]

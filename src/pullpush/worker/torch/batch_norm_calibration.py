@@ -1,0 +1,30 @@
+"""How many steps measure a worker's statistics under the committed function, and are undone."""
+
+from dataclasses import dataclass
+
+from pullpush.algorithm.batch_norm.measurement import MAX_WINDOW
+from pullpush.algorithm.kernels import Doubles
+from pullpush.worker.array_worker import Round
+
+MIN_STEP_COUNT = 4
+"""If the first batch is the outlier, the fourth is the first that counts."""
+MAX_SKIPPED_BATCH_COUNT = 64
+"""Ends a calibration round in which buffers that do not fit make a gradient scaler skip every step."""
+
+
+@dataclass
+class Calibration:
+    """The part of a calibration that outlasts a round."""
+
+    moments: Doubles
+    """What the last round measured if it was a calibration round, and otherwise NaN."""
+    step_count: int = 0
+    """The undone steps of the calibration in progress, which can be longer than a round."""
+
+
+def count_calibration_steps(current: Round, window: int, is_fleet_calibration: bool) -> int:
+    """Returns a calibration's length, which depends on no clock. The last round trains for at least half."""
+    if is_fleet_calibration:
+        return max(window, min(MAX_WINDOW, current.local_steps), current.min_local_steps)
+    step_count = max(window, min(MIN_STEP_COUNT, current.local_steps // 2))
+    return min(step_count, current.local_steps // 2) if current.is_last else step_count

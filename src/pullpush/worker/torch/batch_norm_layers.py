@@ -1,0 +1,164 @@
+"""A model's BatchNorm layers as flat arrays, with their calls redirected to normalizers."""
+
+import itertools
+from collections.abc import Sequence
+from contextlib import ExitStack
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
+from pullpush.algorithm.kernels import Doubles
+from pullpush.worker.torch.batch_norm_averages import BatchAverages
+from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
+from pullpush.worker.torch.normalizer import Normalizer
+
+MIN_TRACKED_BATCH_COUNT = 20
+"""Buffers that have seen fewer batches, as after a trial forward pass, still hold a tenth of their initial values."""
+
+
+class RedirectedLayers:
+    """The layers in the order of their registration. They are redirected from the first `redirect` until `close`."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self.modules: list[Any] = list(filter(is_batch_norm, model.modules()))
+        self.epsilons = [float(layer.eps) for layer in self.modules]
+        self.channels = ChannelMap([len(layer.running_mean) for layer in self.modules], self.epsilons)
+        self.may_normalize_data = _is_first_module_batch_norm(model)
+        self._redirection = ExitStack()
+        self._redirected_ids: list[int] = []
+        self.normalizers = self._create_normalizers()
+        self.averages = BatchAverages(self.channels, self.normalizers)
+
+    def redirect(self) -> None:
+        """Call before each round. The script may have moved, cast or replaced the layers since the last one."""
+        modules: list[Any] = list(filter(is_batch_norm, self._model.modules()))
+        if modules != self.modules and [len(layer.running_var) for layer in modules] == self.channels.counts:
+            self.close()  # `convert_sync_batchnorm` has given the new layers the aliases as their buffers.
+            self.modules = modules
+        ids = [id(mean) for mean, _ in self.get_buffers()]
+        if ids == self._redirected_ids:
+            return
+        self.close()
+        self._redirected_ids = ids
+        previous, value_counts = self.averages, self.read_value_counts()
+        self.normalizers = self._create_normalizers()
+        self.averages = BatchAverages(self.channels, self.normalizers)
+        self.averages.recent_moments.copy_(previous.recent_moments)
+        self.averages.sums.copy_(previous.sums)
+        self.load_value_counts(value_counts)
+        handlers = {layer: part.normalize for layer, part in zip(self.modules, self.normalizers, strict=True)}
+        self._redirection.enter_context(redirect_calls(self._model, handlers))
+
+    def close(self) -> None:
+        """Gives the layers their own behavior back."""
+        self._redirection.close()
+        self._redirected_ids = []
+
+    def get_buffers(self) -> list[list[Tensor]]:
+        """Returns each layer's running mean and variance."""
+        # A redirected layer's attribute `running_mean` is an alias, not the buffer.
+        return [[layer._buffers["running_mean"], layer._buffers["running_var"]] for layer in self.modules]
+
+    def read_buffers(self) -> Doubles:
+        """Returns the running means and variances."""
+        return gather_rows(self.get_buffers())
+
+    def store_buffers(self, values: Doubles) -> Mask:
+        """Returns the layers that it has written: those whose values are all finite in their dtype."""
+        is_stored = []
+        for buffers, part in zip(self.get_buffers(), self.channels.split_layers(values), strict=True):
+            is_stored.append(bool((np.abs(part) <= torch.finfo(buffers[0].dtype).max).all()))
+            if is_stored[-1]:
+                for buffer, row in zip(buffers, torch.from_numpy(part), strict=True):
+                    buffer.copy_(row)
+        return np.array(is_stored)
+
+    def load_coefficients(self, coefficients: Doubles, averaging_rate: float) -> None:
+        """Takes a result of `FleetStatistics.compute_coefficients`."""
+        parts = torch.from_numpy(coefficients).split(self.channels.counts, dim=1)
+        for normalizer, part in zip(self.normalizers, parts, strict=True):
+            torch._foreach_copy_(normalizer.coefficients, part.unbind())
+            normalizer.averaging_rate = averaging_rate
+
+    def find_frozen_layers(self) -> Mask:
+        """Returns the layers with `momentum=0`."""
+        return np.array([getattr(layer, "momentum", None) == 0 for layer in self.modules])
+
+    def find_barely_trained_layers(self) -> Mask:
+        """Returns the layers that have tracked some batches, but too few for their buffers to be a measurement."""
+        counts = np.array([int(getattr(layer, "num_batches_tracked", None) or 0) for layer in self.modules])
+        return (counts > 0) & (counts < MIN_TRACKED_BATCH_COUNT)
+
+    def read_layer_values(self, name: str) -> Doubles:
+        """Returns the first element of each normalizer's tensor `name`."""
+        values: Doubles = gather_rows([[getattr(part, name)[:1]] for part in self.normalizers])[0]
+        return values
+
+    def read_value_counts(self) -> Doubles:
+        """Returns each layer's values per channel in its largest batch so far."""
+        return self.read_layer_values("value_count")
+
+    def load_value_counts(self, value_counts: Doubles) -> None:
+        """Takes a result of `read_value_counts`."""
+        for normalizer, count in zip(self.normalizers, value_counts.tolist(), strict=True):
+            normalizer.value_count.fill_(count)
+
+    def read_hidden_channels(self) -> Mask:
+        """Returns the channels that an earlier layer is known to compute."""
+        is_hidden: Mask = gather_rows([[normalizer.is_hidden] for normalizer in self.normalizers])[0] > 0
+        return is_hidden
+
+    def reset_call_order(self) -> None:
+        """Makes `find_first_layer` consider only later calls."""
+        for normalizer in self.normalizers:
+            normalizer.reset_call_index()
+
+    def find_first_layer(self) -> int | None:
+        """Returns the layer that was called first, unless a frozen or unused one is registered before it."""
+        call_indices = self.read_layer_values("call_index")
+        index = int(np.argmin(call_indices))
+        return index if np.isfinite(call_indices[: index + 1]).all() else None
+
+    def compute_step_factors(self, optimizer: torch.optim.Optimizer) -> Doubles:
+        """Returns `MeanLimits.step_factors`. The module before a layer is taken to produce its input, if it fits."""
+        momentum = max(float(group["momentum"]) for group in optimizer.param_groups)
+        previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
+        factors = np.full(len(self.modules), np.inf)
+        for index, layer in enumerate(self.modules):
+            weight = dict(previous_modules.get(layer, nn.Module()).named_parameters(recurse=False)).get("weight")
+            if weight is not None and weight.dim() > 1 and len(weight) == self.channels.counts[index]:
+                # The curvature is the squared norm of the inputs' mean, which the weights project on a channel.
+                divisor = (1 - momentum) * weight.detach().float().square().mean().item()
+                factors[index] = 1 / divisor if divisor > 0 else np.inf
+        return factors[self.channels.layer_indices]
+
+    def _create_normalizers(self) -> list[Normalizer]:
+        normalizers: list[Normalizer] = []
+        call_counts: dict[torch.device, Tensor] = {}
+        for layer, (mean, _) in zip(self.modules, self.get_buffers(), strict=True):
+            first_index = torch.full((1,), float(len(call_counts) * len(self.modules)), device=mean.device)
+            call_count = call_counts.setdefault(mean.device, first_index.float())
+            own_affine = getattr(layer, "weight", None), getattr(layer, "bias", None)
+            may_normalize_data = self.may_normalize_data and not normalizers
+            normalizers.append(Normalizer(mean, layer.eps, own_affine, call_count, may_normalize_data))
+        return normalizers
+
+
+def gather_rows(tensors_by_layer: Sequence[Sequence[Tensor]]) -> Doubles:
+    """Returns a row for each of a layer's tensors, with one transfer from the device."""
+    device = tensors_by_layer[0][0].device
+    joined = torch.cat([torch.stack(list(tensors)).to(device) for tensors in tensors_by_layer], dim=1)
+    return joined.detach().cpu().double().numpy()
+
+
+def _is_first_module_batch_norm(model: nn.Module) -> bool:
+    """Embeddings and modules without parameters do not count."""
+    for module in model.modules():
+        has_parameters = bool(dict(nn.Module.named_parameters(module, recurse=False)))
+        if is_batch_norm(module) or (has_parameters and not isinstance(module, nn.Embedding | nn.EmbeddingBag)):
+            return is_batch_norm(module)
+    return False

@@ -1,0 +1,56 @@
+"""Limits the step of one outlying batch, whose scale the committed statistics pass on to the gradient.
+
+See journal/batch-norm-outliers.md.
+"""
+
+from collections import defaultdict
+
+import torch
+from torch import Tensor
+
+from pullpush.worker.torch.tensors import list_optimizer_parameters
+
+MAX_NORM_FACTOR = 10.0
+_AVERAGING_RATE = 0.05
+
+
+class GradientClip:
+    """Clips the unscaled gradient's norm to MAX_NORM_FACTOR times its running average, and never waits for a device."""
+
+    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
+        self._optimizer = optimizer
+        self.average_norm = torch.zeros((), dtype=torch.float32, device="cpu")
+        """Zero until the first finite gradient that is not zero."""
+        self._clipped_count = self.average_norm.clone()
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    @torch.no_grad()
+    def clip_gradients(self) -> None:
+        """Call before each optimizer step."""
+        groups = defaultdict[torch.device, list[Tensor]](list)
+        for parameter in list_optimizer_parameters(self._optimizer):
+            if (gradient := parameter.grad) is not None:
+                groups[gradient.device].append(gradient._values() if gradient.is_sparse else gradient)
+        if not groups:
+            return
+        device = next(iter(groups))
+        norms = [torch.stack(torch._foreach_norm(group)).to(device, torch.float32) for group in groups.values()]
+        norm = torch.linalg.vector_norm(torch.cat(norms))
+        # A scaler leaves the gradients scaled for a fused optimizer, which then also sees the steps that overflow.
+        if (scale := getattr(self._optimizer, "grad_scale", None)) is not None:
+            norm = norm / scale.to(device).reshape(())
+        average = self.average_norm.to(device)
+        limit = (MAX_NORM_FACTOR * average).where(average > 0, torch.inf)
+        is_clipped = norm > limit
+        factor = (limit / norm).where(is_clipped, 1)
+        for group_device, group in groups.items():
+            torch._foreach_mul_(group, factor.to(group_device))
+        is_finite = norm.isfinite()
+        updated = average.lerp(norm.minimum(limit), _AVERAGING_RATE).where(average > 0, norm)
+        self.average_norm = updated.where(is_finite, average)
+        self._clipped_count = self._clipped_count.to(device) + (is_clipped & is_finite)
+
+    def take_clipped_count(self) -> int:
+        """Returns the number of clipped steps since the last call."""
+        count, self._clipped_count = self._clipped_count, torch.zeros_like(self._clipped_count)
+        return int(count)
