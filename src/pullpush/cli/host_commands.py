@@ -37,6 +37,7 @@ def init(
     local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="By default 500.")] = None,
     quorum: Quorum = None,
     rule: Annotated[Rule | None, typer.Option(help="By default spectral.")] = None,
+    seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Of the data order; by default 0.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     template: Annotated[Path | None, create_path_option("An earlier run's cluster file to take the rest from.")] = None,
@@ -50,7 +51,17 @@ def init(
     from pullpush.launcher.initial_model import prepare_initial_model
 
     plan = ClusterPlan(
-        servers, workers, workers_per_host, first_port, rounds, local_steps, quorum, rule, finish_by, template
+        servers,
+        workers,
+        workers_per_host,
+        first_port,
+        rounds,
+        local_steps,
+        quorum,
+        rule,
+        finish_by,
+        template,
+        seed=seed,
     )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model, resume=resume)

@@ -37,7 +37,7 @@ Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggr
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
 RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
-Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="The demo's seed; PULLPUSH_SEED for a script.")]
+Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="Of the data order and the demo's task.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
 OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
 
