@@ -88,6 +88,13 @@ def test_export_whose_buffers_have_drifted_keeps_its_function_and_loses_the_drif
     assert [record.commit.rebased_layers for record in records] == [tuple((i, 1e-5) for i in ALL_LAYERS), None, None]
 
 
+@pytest.mark.parametrize(("round_count", "expected"), [(1, [1]), (2, [1, 2]), (5, [0, 1, 2, 4, 5])])
+def test_calibration_round_takes_the_place_of_the_schedules_last_round_but_one(tmp_path, round_count, expected):
+    _, records = train_night(tmp_path, create_backbone(), [IMAGES[:8]], rounds=round_count)
+    assert [record.commit.schedule_round for record in records] == expected
+    assert (records[0].commit.rebased_layers is None) == (round_count == 1)
+
+
 @pytest.mark.parametrize("start", [None, "reset"])
 def test_linear_layer_with_new_and_smaller_weights_gets_buffers_that_fit(tmp_path, start):
     """WRONG-120"""

@@ -2,7 +2,7 @@
 
 import json
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 import typer
@@ -35,6 +35,12 @@ Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The
 Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
 InitialModel = Annotated[Path | None, create_path_option("A safetensors file to start from.")]
+BatchNormStart = Annotated[
+    Literal["keep", "reset"] | None,
+    typer.Option(
+        help="Keep the function of trained BatchNorm layers, or measure them anew. By default keep if they fit."
+    ),
+]
 Resume = Annotated[
     bool, typer.Option("--resume", help="Go on with an existing run, whatever initial model the script now gives.")
 ]

@@ -132,7 +132,7 @@ class RunMonitor:
         if self.head and self.head.round:
             completed = self.head.round
             description = self._accuracy_text + self._describe_round(self.head)
-            total = self.config.run.rounds - (self.head.commit.schedule_round - completed)
+            total = self.config.run.rounds - self.head.commit.skipped_round_count
             self._progress.update(self._task, completed=completed, total=total, description=description)
             if is_new_commit and not console.is_terminal:
                 print_message(f"round {completed}/{total}  {description}")
@@ -148,7 +148,9 @@ class RunMonitor:
         counts = (
             f"contributors {len(record.contributors)}/{self.config.worker_count}  filtered {len(filtered)}{worker_list}"
         )
-        skipped_count = record.commit.schedule_round - record.round
+        if record.commit.rebased_layers is not None:
+            return f"{counts}  calibrated BatchNorm"
+        skipped_count = record.commit.skipped_round_count
         return f"{counts}  {skipped_count} rounds skipped for finish_by" if skipped_count else counts
 
     def _run_reader(self, function: Callable[[Client], None]) -> None:

@@ -156,7 +156,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
         if head := leader.head:
             overview.round = head.round
             overview.model_hash = head.model_hash
-            overview.planned_rounds = leader.rounds - (head.schedule_round - head.round)
+            overview.planned_rounds = leader.rounds - head.skipped_round_count
     view = ReplicaView(config, health.replicas)
     overview.removed_replicas = sorted(view.replica_sets.names - config.servers.keys())
     # Only the client learns the address of a removed replica, from the others.

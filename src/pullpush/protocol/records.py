@@ -115,7 +115,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     outer_momentum: float = 0.0
     spread: float = 0.0
     schedule_round: int = 0
-    """Completed rounds of the schedule. It exceeds `round` only when the run skips ahead to meet `finish_by`."""
+    """Completed rounds of the schedule. Skipping for `finish_by` puts it ahead of `round`, and calibration behind."""
     next_local_steps: int | None = None
     """The steps of the next round, if `finish_by` leaves no time for `run.local_steps`."""
     is_final: bool = False
@@ -128,6 +128,11 @@ class Commit(Struct, frozen=True, kw_only=True):
     def id(self) -> AttemptId:
         """The round and the attempt."""
         return AttemptId(self.round, self.attempt)
+
+    @property
+    def skipped_round_count(self) -> int:
+        """The number of commits by which `finish_by` has shortened the run so far."""
+        return max(self.schedule_round - self.round, 0)
 
     @property
     def outer_coefficients(self) -> OuterCoefficients:

@@ -57,7 +57,6 @@ class Attempt:
         self._config = config
         self._slicing = slicing
         self._parent = parent
-        self._pace = pace
         self._rule = create_rule(config.algorithm)
 
         workers = np.array(list(self.sealed))
@@ -77,6 +76,8 @@ class Attempt:
             slicing.batch_norm_layers, parent.commit.batch_norm, reports, config.byzantine_count
         )
         self._votes.check_inputs()
+        schedule_round = self._votes.position_schedule(pace.schedule_round, self.round, config.run.rounds)
+        self._pace = Pace(schedule_round, pace.next_local_steps)
         if self._votes.is_calibration:  # The updates are not applied, so the rule neither judges nor remembers them.
             weights = np.full(inputs.squared_norms.shape, 1 / len(workers), np.float32)
             self.rule_result = RuleResult(weights, np.ones(len(workers)), parent.commit.spread, rule_state)
@@ -84,7 +85,7 @@ class Attempt:
         else:
             self.rule_result = self._rule.compute_weights(inputs, rule_state)
             self._coefficients = slicing.outer_optimizer.compute_coefficients(
-                slicing.manifest.get_algorithm(config), pace.schedule_round, config.run.rounds
+                slicing.manifest.get_algorithm(config), schedule_round, config.run.rounds
             ).damp_rate(self.rule_result.rate_factor)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()

@@ -87,6 +87,14 @@ class BatchNormVotes:
         medians = [np.quantile(epsilons[callers[:, index], index], 0.5, method="higher") for index in indices]
         return tuple((index, float(median)) for index, median in zip(indices, medians, strict=True) if median < np.inf)
 
+    def position_schedule(self, paced_round: int, round_number: int, round_count: int) -> int:
+        """Returns the commit's `schedule_round`, which a calibration round does not advance.
+
+        The run keeps to `round_count` commits by skipping the positions before its last, which train the least.
+        """
+        schedule_round = paced_round - self.is_calibration
+        return max(schedule_round, round_number) if round_number >= round_count - 1 else schedule_round
+
     def plan_statistics(self, contributors: Sequence[int], site_count: int) -> StatisticsPlan:
         """Returns a plan with the abstentions of all `contributors`.
 
