@@ -187,6 +187,12 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     generation: int = 0
     """That of the operator's newest `Resumption` before this round, or 0."""
 
+    @property
+    def excluded_workers(self) -> set[int]:
+        """The indices that no host could use in this round: the revoked and the drained ones."""
+        roster = self.membership.roster if self.membership else None
+        return {*self.revoked, *(roster.drained_indices if roster else ())}
+
     def get_revocations(self) -> frozenset[Revocation]:
         """Returns every revocation up to this round."""
         return frozenset(self.revocations or self.revoked)

@@ -69,7 +69,7 @@ class Attempt:
             tensor_sketches=np.stack([member.tensor_sketches for member in members]),
             shard_weights=compute_shard_weights(config.algorithm, np.array(config.shard_sizes))[workers],
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
-            max_filtered_count=min(2 * config.byzantine_count, config.worker_count - config.quorum),
+            max_filtered_count=min(2 * config.byzantine_count, config.undrained_count - config.quorum),
         )
         reports = {worker: member.header.batch_norm for worker, member in self.sealed.items()}
         self._votes = BatchNormVotes(
