@@ -26,4 +26,7 @@ Such an archive is also refused if an index has another site or shard size than 
 archive, and copies it with a tool that resets modification times. In the other, the run has the hosts b and a from the start, and nothing is edited. Worker 1 is b in the
 first and a in the second, and no record names a host. Refusing both would refuse every such archive with a revocation, which the manual names as the template to use.
 
-**Tests.** `tests/cli/test_shifted_revocations.py`.
+**Tests.** `tests/cli/test_revoked_hosts.py`.
+
+**Closed in 0.3.0.** Revocations name hosts, and the checks above are deleted; see [host-principal](host-principal.md). For an earlier archive that names no host, the two executions still leave the same files, so
+`init --template` asks the operator for the host. The tests are in `tests/cli/test_revoked_hosts.py`.

@@ -20,4 +20,4 @@ With no summary, no archive and stopped servers, the run's worker count is unkno
 `init --template` now finds every machine that had a revoked index in a kept version since the revision of round 0, or in any version if that revision is unknown.
 It refuses until `run.revoked_workers` lists them all. That can exclude an honest worker, until the operator readmits it in the new file.
 
-**Tests.** `test_bundles_that_the_run_ignored_*` and the tests after it in `tests/cli/test_shifted_revocations.py`.
+**Tests.** `test_bundles_that_the_run_ignored_*` and the tests after it in `tests/cli/test_revoked_hosts.py`.

@@ -10,4 +10,4 @@ caught by `init --template`, as in [SECURITY-13](security-13-ignored-bundles.md)
 
 **Cost.** In a started run, a host is replaced by changing `host` in its entry. After a shift during an outage, hosts hold two keys for the rest of that run.
 
-**Tests.** `test_started_run_keeps_*` and `test_shift_is_ambiguous_*` in `tests/cli/test_shifted_revocations.py`.
+**Tests.** `test_started_run_keeps_*` and `test_shift_is_ambiguous_*` in `tests/cli/test_revoked_hosts.py`.

@@ -55,7 +55,7 @@ def test_edit_of_fixed_settings_does_not_reach_the_archive(cluster, tmp_path):
     run = replace(expected.run, rounds=50, local_steps=40, min_local_steps=20)
     replace(expected, run=run, algorithm=AlgorithmSettings(rule="mean", outer_rate=0.4)).save(cluster.config.path)
     run_command("archive", cluster.config.path, tmp_path / "archive")
-    assert [Config.load(path).document for path in (tmp_path / "archive").glob("*.toml")] == [expected] * 2
+    assert [Config.load(path).document for path in (tmp_path / "archive").glob("*.toml")] == [expected]
 
 
 def test_second_archive_command_waits_for_the_first(cluster, tmp_path, monkeypatch):

@@ -62,7 +62,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     cluster_file = init_arguments[1]
     bundles = cluster_file.with_name("bundles")
     credentials = cluster_file.with_name("credentials")
-    assert list_files(bundles / "gpu-b") == {"cluster.toml", "host.name", "ca.pem", "worker-1.pem"}
+    assert list_files(bundles / "gpu-b") == {"cluster.toml", "host.name", "ca.pem", "host-gpu-b.pem"}
     assert list_files(bundles / "127.0.0.3") == {
         *("cluster.toml", "initial.safetensors", "ca.pem", "etcd-ca.pem", "log-client.pem", "sketch.seed"),
         "run.id",
@@ -77,7 +77,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     cluster_file.write_text((text + ADDED_WORKER).replace("127.0.0.4", "127.0.0.5"), "utf-8-sig", newline="\r\n")
     assert "differs from these options" in run_pullpush(*init_arguments, expected_code=2).stderr
     run_pullpush("init", cluster_file)
-    assert list_files(bundles / "gpu-d") == {"cluster.toml", "host.name", "ca.pem", "worker-3.pem"}
+    assert list_files(bundles / "gpu-d") == {"cluster.toml", "host.name", "ca.pem", "host-gpu-d.pem"}
     document = Config.load(cluster_file).document
     expected_document = msgspec.structs.replace(document, run=msgspec.structs.replace(document.run, revision=2))
     assert Config.load(bundles / "gpu-a" / "cluster.toml").document == expected_document
@@ -201,8 +201,9 @@ def test_revoked_worker_is_not_restarted_and_wait_follows_a_new_deadline(single_
     with contextlib.ExitStack() as stack:
         run_pullpush("revoke", single_host_file, 2)
         workers = start_host_workers(stack, single_host_file, "--gate", tmp_path / "gate")
-        assert "revoked worker 2, so it is not restarted" in workers[2].communicate()[1]
-        assert workers[2].returncode == 0
+        assert "lists host gpu-c under [[revoked]]" in workers[2].communicate()[1]
+        output = run_pullpush("workers", single_host_file.with_name("bundles") / "gpu-c", "--", *SCRIPT).stderr
+        assert "revoked worker 2 with its host gpu-c, so it is not restarted" in output
         waiter = stack.enter_context(start_pullpush("wait", single_host_file, stderr=subprocess.PIPE, text=True))
         next(line for line in waiter.stderr if line.startswith("round 2/4"))
         single_host_file.write_text(
@@ -257,7 +258,7 @@ def test_host_commands_name_their_problem(init_arguments):
         (["server", cluster_file], 2, "give --host with one of 127.0.0.2"),
         (["server", cluster_file, "--host", "gpu-z"], 2, "has no host 'gpu-z'"),
         (["server", worker_file], 2, "has no server on gpu-a"),
-        (["workers", worker_file, "--host", "gpu-b", "true"], 2, "worker-1.pem is missing"),
+        (["workers", worker_file, "--host", "gpu-b", "true"], 2, "host-gpu-b.pem is missing"),
         (["workers", worker_file, "false"], 6, "failed 5 times in a row; worker-0 exited with code 1"),
         (["init", cluster_file.with_name("other.toml")], 2, "give --servers, --workers and --rounds"),
         (["init", cluster_file.with_name("other.toml"), "--template", cluster_file], 2, "a directory of its own"),
@@ -308,9 +309,9 @@ def test_workers_of_a_host_with_both_roles_get_no_server_key(tmp_path):
         result = json.loads(run_pullpush("init", tmp_path, *options, "--json", "--", *SCRIPT).stdout)
         server_bundle = Path(result["bundles"][host])
         worker_bundle = Path(result["worker_bundles"][host])
-        assert list_files(worker_bundle) == {"cluster.toml", "host.name", "ca.pem", "worker-0.pem"}
-        assert "worker-0.pem" not in list_files(server_bundle)
-        shutil.copy(worker_bundle / "credentials" / "worker-0.pem", server_bundle / "credentials")
+        assert list_files(worker_bundle) == {"cluster.toml", "host.name", "ca.pem", f"host-{host}.pem"}
+        assert f"host-{host}.pem" not in list_files(server_bundle)
+        shutil.copy(worker_bundle / "credentials" / f"host-{host}.pem", server_bundle / "credentials")
         assert "has a server's keys" in run_pullpush("workers", server_bundle, "--", *SCRIPT, expected_code=2).stderr
         with start_pullpush("server", server_bundle):
             run_pullpush("workers", worker_bundle, "--", *SCRIPT)
@@ -321,22 +322,24 @@ def test_workers_of_a_host_with_both_roles_get_no_server_key(tmp_path):
 @pytest.mark.parametrize("evidence", ["revocation file", "summary", "servers", "archive"])
 def test_template_gives_a_revoked_worker_no_certificate(single_host_file, tmp_path, evidence):
     directory = single_host_file.parent
+    original = single_host_file.read_text()
     run_pullpush("revoke", single_host_file, 1)
-    if evidence != "revocation file":
-        (directory / "credentials" / "worker-1.revoked").unlink()
     if evidence in ("summary", "archive"):
         with contextlib.ExitStack() as stack:
             start_host_workers(stack, single_host_file)
             run_pullpush("wait", single_host_file)
             run_pullpush("archive", single_host_file, tmp_path / "archive")
+    single_host_file.write_text(original)
+    if evidence != "revocation file":
+        (directory / "credentials" / "host-gpu-b.revoked").unlink()
     if evidence != "servers":
         run_pullpush("stop", single_host_file, "--host", SERVER_HOSTS[0])
         shutil.rmtree(directory / "data")
     template = tmp_path / "archive" / "cluster.toml" if evidence == "archive" else single_host_file
     for name in ("second", "third"):
         result = run_pullpush("init", tmp_path / name, "--template", template, "--", *SCRIPT)
-        assert "revoked workers get no certificate: 1" in result.stderr
-        assert {path.name for path in (tmp_path / name).rglob("worker-*.pem")} == {"worker-0.pem", "worker-2.pem"}
+        assert "revoked hosts get no certificate: gpu-b" in result.stderr
+        assert {path.name for path in (tmp_path / name).rglob("host-*.pem")} == {"host-gpu-a.pem", "host-gpu-c.pem"}
         template = tmp_path / name / "cluster.toml"
 
 
@@ -348,7 +351,7 @@ def test_host_runs_only_its_admitted_workers(tmp_path):
         path = tmp_path / "cluster.toml"
         path.write_text(path.read_text().replace("[run]", "[run]\nrevoked_workers = [0]"))
         run_pullpush("init", tmp_path)
-        assert list_files(tmp_path / "bundles" / "gpu") == {"cluster.toml", "host.name", "ca.pem", "worker-1.pem"}
+        assert list_files(tmp_path / "bundles" / "gpu") == {"cluster.toml", "host.name", "ca.pem", "host-gpu.pem"}
         with start_pullpush("server", tmp_path / "bundles" / host):
             output = run_pullpush("workers", tmp_path / "bundles" / "gpu", "--", *SCRIPT).stdout
     assert [line.split(" of ")[0] for line in output.splitlines()] == ["rank 1", "finished"]

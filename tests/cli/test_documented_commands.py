@@ -77,7 +77,7 @@ def test_slurm_example(tmp_path):
     assert any(path.suffix == ".record" for path in shared_files)
     assert [path for path in shared_files if path.suffix == ".seed" or b"PRIVATE KEY" in path.read_bytes()] == []
     (worker_bundle,) = tmp_path.glob("pullpush.*-gpu-2")
-    assert {path.name for path in worker_bundle.glob("credentials/*")} == {"ca.pem", "host.name", "worker-1.pem"}
+    assert {path.name for path in worker_bundle.glob("credentials/*")} == {"ca.pem", "host.name", "host-gpu-2.pem"}
     assert worker_bundle.stat().st_mode & 0o077 == 0
 
 

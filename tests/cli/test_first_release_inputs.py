@@ -7,11 +7,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness.clusters import LARGE_RUN_SETTINGS, start_array_cluster
+from harness.clusters import LARGE_RUN_SETTINGS
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError, IntegrityError
-from pullpush.launcher.deploy.revocations import find_revoked_workers
+from pullpush.launcher.deploy.revocations import find_revoked_hosts
 from pullpush.launcher.initial_model import write_initial_model
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.layout import TensorSpec
@@ -25,9 +25,9 @@ def test_template_whose_revocations_are_unknown_is_refused(tmp_path):
         path = cluster.config.path
     (tmp_path / "summary.json").write_text('{"rounds": 1}')
     with pytest.raises(ConfigError, match="revoked workers only on its servers"):
-        find_revoked_workers(Config.load(path))
+        find_revoked_hosts(Config.load(path))
     path.write_text(path.read_text().replace("[run]", "[run]\nrevoked_workers = []"))
-    assert find_revoked_workers(Config.load(path)) == set()
+    assert find_revoked_hosts(Config.load(path)) == set()
 
 
 def test_warm_start_without_a_command_drops_compile_prefixes(tmp_path):
@@ -47,11 +47,11 @@ def test_warm_start_without_a_command_drops_compile_prefixes(tmp_path):
 def test_template_of_the_first_release_without_a_summary_is_refused(tmp_path):
     with LocalCluster.create(tmp_path / "run", RunSettings(rounds=1), worker_count=3) as cluster:
         path = cluster.config.path
-    assert find_revoked_workers(Config.load(path)) == set()
+    assert find_revoked_hosts(Config.load(path)) == set()
     path.write_text(path.read_text().replace('batch_norm = "fleet"', "freeze_batch_norm_at = 0.5"))
     with pytest.raises(ConfigError, match="revoked workers only on its servers"):
-        find_revoked_workers(Config.load(path))
-    assert find_revoked_workers(Config.load(shutil.copy(path, tmp_path))) == set()  # No run's directory.
+        find_revoked_hosts(Config.load(path))
+    assert find_revoked_hosts(Config.load(shutil.copy(path, tmp_path))) == set()  # No run's directory.
 
 
 def test_defaults_that_a_template_copied_from_the_first_release_do_not_pin_a_new_run(tmp_path):
@@ -70,10 +70,3 @@ def test_second_copy_of_a_truncated_archive_without_an_index_fails_verification(
     os.utime(archive / "rounds", (1, 1))  # as after a plain `cp -r` that copies timings.jsonl last
     with pytest.raises(IntegrityError, match="incomplete"):
         run_command("verify", archive)
-
-
-def test_template_whose_servers_speak_another_protocol_is_refused(tmp_path, monkeypatch):
-    with start_array_cluster(tmp_path, {"weight": np.zeros(4, np.float32)}, RunSettings(rounds=1)) as cluster:
-        monkeypatch.setattr("pullpush.transport.client.PROTOCOL_VERSION", 99)
-        with pytest.raises(ConfigError, match=r"speaks protocol \d+, not 99; start its servers with this release"):
-            find_revoked_workers(cluster.config)

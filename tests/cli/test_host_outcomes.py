@@ -15,6 +15,7 @@ from pullpush.errors import PostProcessingError, UnavailableError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
 from pullpush.launcher.script_monitor import ScriptPolicy
+from pullpush.transport.certificate_authority import create_credentials
 from pullpush.worker.environment import select_worker_state_directory
 from tests.cli.commands import wait_until
 from tests.cli.test_deployed_outcomes import wait_for_round_zero
@@ -40,7 +41,10 @@ def assign_hosts(cluster, hosts):
     wait_for_round_zero(cluster)
     document = cluster.config.document
     workers = tuple(WorkerGroup(host=host, site=document.workers[0].site) for host in hosts)
+    create_credentials(Config(replace(document, workers=workers), cluster.config.path))
     replace(document, workers=workers).save(cluster.config.path)
+    with pullpush.Client(cluster.config.path, timeout_seconds=180) as client:
+        wait_until(lambda: client.get_membership().roster.hosts == tuple(hosts))
     return Config.load(cluster.config.path)
 
 

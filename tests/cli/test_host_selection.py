@@ -34,7 +34,7 @@ def test_host_that_gains_a_server_keeps_its_keys_out_of_the_workers_bundle(tmp_p
         config = Config(document, tmp_path / "cluster.toml")
         save_model(config.initial_model_path, {"weight": np.zeros(300, np.float32)})
         write_bundles(config)
-        assert {path.name for path in tmp_path.glob("bundles/w/credentials/*.pem")} == {"ca.pem", "worker-0.pem"}
+        assert {path.name for path in tmp_path.glob("bundles/w/credentials/*.pem")} == {"ca.pem", "host-w.pem"}
     directory = tmp_path / "server-bundles" / "w"
     assert (directory / "credentials" / "replica-added.pem").exists()
     assert select_host(Config.load(directory / "cluster.toml"), None) == "w"

@@ -21,10 +21,10 @@ from pullpush.inspection.outcome import check_run_outcome
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.revocation_files import record_revocations
 from pullpush.storage.failure_file import write_failure_file
 from pullpush.storage.model_file import load_model
 from pullpush.storage.store import Store
-from pullpush.transport.credentials import record_revocations
 from tests.cli.commands import SCRIPT, run_pullpush, start_pullpush, wait_for_stored_round, wait_until
 from tests.inspection.commands import read_json, run_command
 
@@ -201,29 +201,12 @@ def test_failed_run_that_is_repeated_after_its_deadline_is_not_exported(tmp_path
     assert not (tmp_path / "model.safetensors").exists()
 
 
-@pytest.mark.parametrize(("deleted_index", "expected"), [(0, "[0]"), (1, "[]")])
-def test_deleting_a_worker_host_does_not_shift_a_revocation(tmp_path, init_options, deleted_index, expected):
-    path = tmp_path / "night" / "cluster.toml"
-    run_command("init", path, *init_options, "--workers", "a=gpu-2,gpu-3", "--quorum", 1)
-    path.write_text(path.read_text().replace("[run]", "[run]\nrevoked_workers = [1]"))
-    run_command("init", path)
-    path.write_text(path.read_text().replace("gpu-2", "renamed"))
-    run_command("init", path)
-    head, *entries = path.read_text().split("[[workers]]")
-    del entries[deleted_index]
-    path.write_text("[[workers]]".join([head, *entries]))
-    with pytest.raises(ConfigError, match=re.escape(f"set it to {expected}")):
-        run_command("init", path)
-    path.write_text(path.read_text().replace("revoked_workers = [1]", f"revoked_workers = {expected}"))
-    run_command("init", path)
-
-
 def test_advice_to_copy_a_template_names_its_revocations(tmp_path, init_options):
     path = tmp_path / "night" / "cluster.toml"
     run_command("init", path, *init_options, "--workers", "a=gpu-2", "--quorum", 1)
     path.write_text(path.read_text().replace('data_directory = "data"', f'data_directory = "{tmp_path / "disk"}"'))
-    record_revocations(Config.load(path), [1])
-    with pytest.raises(ConfigError, match=re.escape("set run.revoked_workers = [1] in the copy")):
+    record_revocations(Config.load(path), ["gpu-2"])
+    with pytest.raises(ConfigError, match=re.escape("a [[revoked]] entry for gpu-2 in the copy")):
         run_command("init", tmp_path / "next-night", "--template", path)
 
 

@@ -15,6 +15,7 @@ from pullpush.config import RunSettings
 from pullpush.errors import RunFailedError
 from pullpush.launcher.deploy import leader_probe
 from pullpush.launcher.deploy.host import run_workers
+from pullpush.transport.credentials import get_host_identity
 from tests.cli.commands import wait_until
 from tests.cli.test_host_outcomes import SCRIPT, TENSORS, assign_hosts
 
@@ -61,13 +62,15 @@ def test_workers_reports_the_failure_after_the_servers_have_stopped(tmp_path, mo
             result.result()
 
 
-def test_failure_is_forgotten_once_the_restarted_servers_lead_the_run(cluster, events):
+def test_failure_is_forgotten_once_the_operator_has_cleared_it(cluster, events):
     config = assign_hosts(cluster, "ab")
-    with closing(leader_probe.CoordinatorLink(config, [1])) as link:
+    with closing(leader_probe.CoordinatorLink(config, [get_host_identity("b")])) as link:
         fail_run(config)
         wait_until(lambda: link.failure, 60)
         cluster.stop()
         cluster.start()
+        with pullpush.Client(config.path, timeout_seconds=180) as client:
+            client.retry()
         wait_until(lambda: not link.failure)
         cluster.stop()
         link.check_failure()

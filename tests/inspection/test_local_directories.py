@@ -14,7 +14,7 @@ from harness.clusters import start_array_cluster
 from pullpush.config import Config, RunSettings
 from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.inspection.server_health import ServerHealth
-from pullpush.launcher.deploy.revocations import find_revoked_workers
+from pullpush.launcher.deploy.revocations import find_revoked_hosts
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.storage.model_state import ModelState
@@ -116,19 +116,21 @@ def test_archive_keeps_a_revocation_that_is_in_no_record(tmp_path):
         with pullpush.Client(cluster.config.path) as client:
             client.get_head()
             client.revoke(1)
-        (cluster.config.credentials_directory / "worker-1.revoked").unlink()  # As if another machine had revoked it.
+        # As if another machine had revoked it.
+        (cluster.config.credentials_directory / "host-worker-1.revoked").unlink()
+        cluster.config.document.save(cluster.config.path)
         run_command("archive", operator, tmp_path / "live")
     run_command("archive", tmp_path / "run", tmp_path / "stopped")
     run_command("archive", tmp_path / "stopped", tmp_path / "copy")
     for name in ("run", "live", "stopped", "copy"):
-        assert find_revoked_workers(Config.load(tmp_path / name / "cluster.toml")) == {1}, name
+        assert find_revoked_hosts(Config.load(tmp_path / name / "cluster.toml")) == {"worker-1"}, name
 
 
 def test_incomplete_archive_is_refused_as_a_template(archive, tmp_path):
     run_command("archive", archive, tmp_path / "copy")
     truncate_history(tmp_path / "copy", 3)
     with pytest.raises(IntegrityError, match="incomplete"):
-        find_revoked_workers(Config.load(tmp_path / "copy" / "cluster.toml"))
+        find_revoked_hosts(Config.load(tmp_path / "copy" / "cluster.toml"))
 
 
 @pytest.mark.parametrize("is_link", [False, True])

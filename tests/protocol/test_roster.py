@@ -5,7 +5,6 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import ClusterFile, Config, RevokedHost, RunSettings, SpareSpec, WorkerGroup
@@ -13,7 +12,6 @@ from pullpush.errors import ConfigError, RefusedError
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol import roster_changes as changes
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.roster import Roster
 
 ALGORITHM = AlgorithmSettings()
 PORTS = iter(range(7400, 7410))
@@ -29,8 +27,7 @@ def create_membership(hosts, *, count=1, spares=(), revoked=(), quorum=None):
         spares=tuple(spares),
         revoked=tuple(map(RevokedHost, revoked)),
     )
-    config = Config(document, Path("cluster.toml"))
-    return replace(Membership.from_config(config), roster=Roster.from_config(config))
+    return Membership.from_config(Config(document, Path("cluster.toml")))
 
 
 def edit_hosts(membership, hosts, **options):

@@ -212,10 +212,11 @@ def test_run_with_a_damaged_sqlite_file_resumes(tmp_path):
         check_run_continues(cluster, head)
 
 
-def test_no_flipped_bit_in_the_sqlite_file_revokes_another_worker(tmp_path):
+@pytest.mark.parametrize("revocation", [77, "gpu-M"])
+def test_no_flipped_bit_in_the_sqlite_file_revokes_another_worker(tmp_path, revocation):
     async def read_damaged_copies():
         log = sqlite_log.SqliteLog(tmp_path / "log.sqlite")
-        await log.add_revoked(await log.acquire_leadership("first", set()), {77})
+        await log.add_revoked(await log.acquire_leadership("first", set()), {revocation})
         log._connection.close()
         content = (tmp_path / "log.sqlite").read_bytes()
         revoked = set()
@@ -225,7 +226,19 @@ def test_no_flipped_bit_in_the_sqlite_file_revokes_another_worker(tmp_path):
             revoked |= await sqlite_log.SqliteLog(path).read_revoked()
         return revoked
 
-    assert asyncio.run(read_damaged_copies()) <= {77}
+    assert asyncio.run(read_damaged_copies()) <= {revocation}
+
+
+def test_logs_distinguish_a_host_named_with_digits_from_an_index(tmp_path, etcd_cluster):
+    revocations = {"7", 8, "::1"}
+
+    async def check_logs():
+        async with open_etcd_log(etcd_cluster.config) as etcd_log:
+            for log in (etcd_log, sqlite_log.SqliteLog(tmp_path / "other.sqlite")):
+                await log.add_revoked(await log.acquire_leadership("first", set()), revocations)
+                assert await log.read_revoked() == revocations
+
+    asyncio.run(check_logs())
 
 
 def test_damaged_revocation_in_etcd_revokes_no_other_worker(etcd_cluster):

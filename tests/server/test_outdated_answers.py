@@ -43,8 +43,9 @@ def test_deposed_leader_refuses_no_revocation(cluster):
     async def revoke_added_worker():
         coordinator = Coordinator(cluster.config, "coordinator-0")
         coordinator._leader = Mock(term=Mock(epoch=99))
+        coordinator._leader.roster_keeper.revoke_hosts = AsyncMock(side_effect=RefusedError("unknown-worker", ""))
         try:
-            await coordinator._handle_revoke(None, {cluster.config.worker_count})
+            await coordinator._roster_requests._handle_revoke(None, {"added"})
         finally:
             await coordinator.transport.close()
 

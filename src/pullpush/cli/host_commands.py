@@ -31,6 +31,7 @@ def init(
     command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Gives the model.")] = None,
     servers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's server hosts.")] = None,
     workers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's worker hosts.")] = None,
+    spares: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's spare worker hosts.")] = None,
     workers_per_host: Annotated[int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="By default 1.")] = None,
     first_port: Annotated[int | None, typer.Option(min=1, max=65000, help="On each host; by default 7400.")] = None,
     rounds: Annotated[int | None, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")] = None,
@@ -62,6 +63,7 @@ def init(
         finish_by,
         template,
         seed=seed,
+        spares=spares,
     )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model, resume=resume)

@@ -1,6 +1,7 @@
 """The commands that inspect or operate a live or finished run. Each imports what it needs, to start quickly."""
 
 import contextlib
+import re
 import sys
 from collections.abc import Iterator
 from datetime import datetime
@@ -25,6 +26,7 @@ RunPath = Annotated[
 ]
 Output = Annotated[Path, create_path_option("The file to write.", "--output", "-o")]
 Overwrite = Annotated[bool, typer.Option("--overwrite", help="Replace the file, whatever it holds.")]
+WorkerTargets = Annotated[list[str], typer.Argument(metavar="INDEX|HOST...", help="Worker indices or hosts.")]
 _DEFAULT_RUN = Path(CLUSTER_FILE_NAME)
 
 
@@ -112,15 +114,33 @@ def archive(
     _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {directory}", path=str(directory))
 
 
-def revoke(
+def revoke(run: RunPath, workers: WorkerTargets, as_json: AsJson = False) -> None:
+    """Refuse these workers' whole hosts for the rest of the run, and in the runs made from its cluster file."""
+    from pullpush.inspection.overview_text import format_hosts
+
+    with _open_run(run) as (client, _):
+        hosts = client.revoke(*_parse_targets(workers))
+    indices = sorted(index for indices in hosts.values() for index in indices)
+    print_result(as_json, {"revoked": indices, "hosts": hosts}, f"Revoked: {format_hosts(hosts)}")
+
+
+def drain(
     run: RunPath,
-    workers: Annotated[list[int], typer.Argument(min=0, help="The indices of the workers.")],
+    workers: WorkerTargets,
+    undo: Annotated[bool, typer.Option("--undo", help="Admit these drained workers again.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Refuse these workers for the rest of the run. No server restarts."""
+    """Take these workers out of use. A default quorum falls with them, and no spare replaces them."""
     with _open_run(run) as (client, _):
-        client.revoke(*workers)
-    print_result(as_json, {"revoked": workers}, f"Revoked: {', '.join(map(str, workers))}")
+        indices = client.drain(*_parse_targets(workers), undo=undo)
+        quorum = client.get_membership().quorum
+    label = "readmitted" if undo else "drained"
+    text = f"{label.capitalize()}: {', '.join(map(str, indices))}; the quorum is {quorum}"
+    print_result(as_json, {label: indices, "quorum": quorum}, text)
+
+
+def _parse_targets(texts: list[str]) -> list[int | str]:
+    return [int(text) if re.fullmatch("-?[0-9]{1,9}", text) else text for text in texts]
 
 
 def retry(run: RunPath = _DEFAULT_RUN, as_json: AsJson = False) -> None:

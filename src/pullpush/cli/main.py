@@ -41,7 +41,7 @@ for function in (
     host_commands.reset_etcd,
 ):
     app.command(rich_help_panel="Deploy")(function)
-for name in ("status", "log", "export", "verify", "report", "metrics", "archive", "revoke", "retry", "resume"):
+for name in ("status", "log", "export", "verify", "report", "metrics", "archive", "revoke", "drain", "retry", "resume"):
     app.command(rich_help_panel="Inspect and operate")(getattr(inspect_commands, name))
 
 

@@ -33,6 +33,7 @@ def _refuse_nan(value: float | None) -> float | None:
 
 
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
+Spares = Annotated[int, typer.Option(min=0, max=MAX_WORKER_COUNT, help="Spares, for revoked or failed workers.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
@@ -54,6 +55,7 @@ _DEMO_SITE_COUNT = 4
 def demo(
     workers: Workers = 20,
     sites: Sites = None,
+    spares: Spares = 0,
     rounds: Rounds = 30,
     local_steps: LocalSteps = 500,
     quorum: Quorum = None,
@@ -77,6 +79,7 @@ def demo(
     options = LocalOptions(
         command_name="demo",
         worker_count=workers,
+        spare_count=spares,
         site_count=sites or min(workers, _DEMO_SITE_COUNT),
         rounds=rounds,
         local_steps=local_steps,
@@ -97,6 +100,7 @@ def run(
     command: Command,
     workers: Workers = 4,
     sites: Sites = None,
+    spares: Spares = 0,
     rounds: Rounds = 20,
     local_steps: LocalSteps = 500,
     quorum: Quorum = None,
@@ -128,6 +132,7 @@ def run(
     options = LocalOptions(
         command_name="run",
         worker_count=workers,
+        spare_count=spares,
         site_count=sites or 1,
         rounds=rounds,
         local_steps=local_steps,

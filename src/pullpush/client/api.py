@@ -3,7 +3,7 @@
 import contextlib
 import operator
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
 from typing import TYPE_CHECKING, Self
 
@@ -18,16 +18,18 @@ from pullpush.client.membership import change_membership, read_membership
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
-from pullpush.client.revocations import read_revoked_workers
+from pullpush.client.revocations import read_run_revocations
 from pullpush.concurrency import RETRY_SECONDS
 from pullpush.config import CLUSTER_FILE_NAME, Config
 from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailedError, UnavailableError
 from pullpush.paths import parse_path
-from pullpush.protocol import routes
+from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus, RunStatus
 from pullpush.protocol.records import Manifest, Record, RoundTimings
+from pullpush.protocol.roster import Roster
+from pullpush.revocation_files import record_revocations
 from pullpush.storage.archive import (
     check_archive_end,
     declare_archive_end,
@@ -40,7 +42,6 @@ from pullpush.storage.failure_file import read_failure_file, remove_failure_file
 from pullpush.storage.head import UnknownHeadError
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 from pullpush.storage.store import Store
-from pullpush.transport.credentials import record_revocations
 
 if TYPE_CHECKING:
     from pullpush.storage.model_state import ModelState
@@ -207,7 +208,7 @@ class Client:
                 self.read_evaluation_lines(),
                 cluster_file,
                 self._replay_round,
-                self.get_revoked_workers(),
+                self.get_revocations(),
                 self.config,
             )
         return records[-1]
@@ -216,9 +217,19 @@ class Client:
         self._models.load_round(round_number)
         return self._models.get_state()
 
+    def get_revocations(self) -> set[str | int]:
+        """Returns the revoked hosts that this machine's files and the replicas that answer hold, in a record or not.
+
+        An integer is a worker index that a release up to 0.2.3 has revoked.
+        """
+        return read_run_revocations(self._reader)[0]
+
     def get_revoked_workers(self) -> set[int]:
-        """Returns the revocations that this machine's files and the replicas that answer hold, in a record or not."""
-        return read_revoked_workers(self._reader)
+        """Returns the indices whose host in the newest record is in `get_revocations`."""
+        revocations, roster = read_run_revocations(self._reader)
+        if roster := roster or (Roster.from_config(self.config) if self.config else None):
+            return set(roster.find_revoked_indices(revocations))
+        return {index for index in revocations if isinstance(index, int)}
 
     def read_evaluation_lines(self) -> list[bytes] | None:
         """Returns the lines of evaluations.jsonl, here and on the replicas, or None if no evaluator has started."""
@@ -284,16 +295,40 @@ class Client:
         remove_failure_file(transport.config.path.parent)
         return was_failed
 
-    def revoke(self, *worker_indices: int) -> None:
-        """Refuses workers for the rest of the run.
+    def revoke(self, *targets: int | str) -> dict[str, list[int]]:
+        """Refuses hosts for the rest of the run, and returns their indices. Give each by its name or by an index.
 
-        Raises ConfigError, and revokes none, if an index is unknown or fewer workers than the quorum would remain.
+        Raises ConfigError, and revokes none, if one is unknown or fewer workers than the quorum would remain.
         """
-        indices = list(map(operator.index, worker_indices))
+        transport = self._reader.get_transport()
+        roster = roster_changes.get_roster(self.get_membership())
         try:
-            self._reader.run_read(
-                lambda _: call_leader(self._reader.get_transport(), routes.REVOKE, set(indices)), refresh=False
-            )
+            # A retry names the same hosts, even if a spare has taken over their indices meanwhile.
+            hosts = roster_changes.resolve_hosts(roster, _convert_targets(targets))
+            self._reader.run_read(lambda _: call_leader(transport, routes.REVOKE, hosts), refresh=False)
         except RefusedError as error:
             raise ConfigError(error.detail) from None
-        record_revocations(self._reader.get_transport().config, indices)
+        record_revocations(transport.config, hosts)
+        return {host: roster.host_indices.get(host, []) for host in sorted(hosts)}
+
+    def drain(self, *targets: int | str, undo: bool = False) -> list[int]:
+        """Takes worker indices, or all those of a host, out of use and out of the default quorum. Returns them.
+
+        Raises ConfigError, and drains none, if one is unknown or the run would lose its quorum.
+        """
+        algorithm = self._reader.get_transport().config.algorithm
+        indices: set[int] = set()
+
+        def plan_change(membership: Membership) -> Membership:
+            nonlocal indices
+            indices = roster_changes.resolve_indices(roster_changes.get_roster(membership), _convert_targets(targets))
+            if undo:
+                return roster_changes.plan_readmission(membership, indices)
+            return roster_changes.plan_drain(membership, indices, algorithm)
+
+        self.change_membership(plan_change)
+        return sorted(indices)
+
+
+def _convert_targets(targets: Iterable[int | str]) -> list[int | str]:
+    return [target if isinstance(target, str) else operator.index(target) for target in targets]

@@ -11,9 +11,9 @@ from pullpush.protocol import routes
 from pullpush.protocol.records import Resumption
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.routes import MessageRoute, Reply, Request
+from pullpush.revocation_files import read_revocations
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
-from pullpush.transport.credentials import read_revocations
 
 
 async def call_leader(
@@ -56,7 +56,7 @@ def resume_replicas(reader: RunReader, round_number: int) -> None:
 async def _restore_revocations(reader: RunReader) -> None:
     """Sends the replicas the revocations that this machine has recorded, since only an absent one may hold them."""
     transport = reader.get_transport()
-    revoked = frozenset(read_revocations(transport.config))
+    revoked = frozenset(read_revocations(transport.config) | transport.config.revoked_hosts)
     view = await reader.replicas.read_view()
     names = [name for name, status in view.statuses.items() if status.is_loaded and not revoked <= status.revoked]
     _, errors = await _call_replicas(transport, names, routes.RESTORE_REVOKED, revoked)

@@ -5,21 +5,29 @@ import contextlib
 from pullpush.client.local_copy import list_local_stores
 from pullpush.client.reader import RunReader
 from pullpush.errors import IntegrityError
+from pullpush.protocol.records import Record
+from pullpush.protocol.roster import Revocation, Roster
+from pullpush.revocation_files import read_revocations, record_revocations
 from pullpush.server.replica.decisions import OperatorDecisions
 from pullpush.storage.archive import read_archived_revocations
 from pullpush.storage.store import Store
-from pullpush.transport.credentials import read_revocations, record_revocations
 
 
-def read_revoked_workers(reader: RunReader) -> set[int]:
-    """Combines every source, because the servers may be stopped and `revoke` may have run on another machine."""
+def read_run_revocations(reader: RunReader) -> tuple[set[Revocation], Roster | None]:
+    """Returns the revocations, and the newest roster that a readable record has.
+
+    It combines every source, because the servers may be stopped and `revoke` may have run on another machine.
+    """
     if not (config := reader.config):
-        return _read_stored_revocations(reader.stores[0])
+        revoked, head = _read_stored_revocations(reader.stores[0])
+        return revoked, _get_newest_roster([head])
     view = reader.run_coroutine(reader.replicas.read_view())
-    recorded = read_revocations(config)
-    revoked = recorded.union(view.revoked)
+    heads = [view.newest_head]
+    revoked = read_revocations(config).union(
+        view.revoked, view.newest_head.get_revocations() if view.newest_head else ()
+    )
     with contextlib.suppress(OSError):  # For `init --template`, which runs after the servers have stopped.
-        record_revocations(config, revoked - recorded - config.revoked_workers)
+        record_revocations(config, revoked - config.revoked_workers - config.revoked_hosts)
     read_names = {name for name, status in view.statuses.items() if status.is_loaded}
     errors: list[Exception] = []
     stores = []
@@ -29,16 +37,23 @@ def read_revoked_workers(reader: RunReader) -> set[int]:
         errors.append(error)
     for store in stores:
         try:
-            revoked |= _read_stored_revocations(store)
+            stored, head = _read_stored_revocations(store)
+            revoked |= stored
+            heads.append(head)
             read_names.add(store.directory.name)
         except (OSError, IntegrityError) as error:
             errors.append(error)
     if errors and not view.replica_sets.has_majority(read_names):  # Any majority holds every confirmed revocation.
         raise errors[0]
-    return revoked
+    return revoked, _get_newest_roster(heads)
 
 
-def _read_stored_revocations(store: Store) -> set[int]:
-    record = store.find_record(store.find_last_round())
+def _get_newest_roster(heads: list[Record | None]) -> Roster | None:
+    head = max(filter(None, heads), key=lambda record: record.position, default=None)
+    return head.membership.roster if head and head.membership else None
+
+
+def _read_stored_revocations(store: Store) -> tuple[set[Revocation], Record | None]:
+    head = store.find_record(store.find_last_round())
     revoked = {*OperatorDecisions(store.directory).revoked, *read_archived_revocations(store)}
-    return revoked.union(record.revoked if record else ())
+    return revoked.union(head.get_revocations() if head else ()), head

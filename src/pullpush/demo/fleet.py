@@ -1,6 +1,8 @@
 """The parent of the demo's workers and evaluator. It forks them after warming up, and again when one fails.
 
-Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON
+Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON [INDEX]
+
+With INDEX, it is that one worker, on a spare.
 """
 
 import contextlib
@@ -12,14 +14,14 @@ from collections.abc import Callable
 import msgspec
 
 from pullpush.client import Client
-from pullpush.config import Config
+from pullpush.config import Config, get_worker_name
 from pullpush.demo.forks import ForkedProcess, print_error, start_together
 from pullpush.demo.tasks import Task, create_task
 from pullpush.demo.training import Scenario, prepare_for_fork, train_worker
 from pullpush.errors import CrashLoopError, RunFailedError, UnavailableError
 from pullpush.inspection.evaluator import evaluate_commits
 from pullpush.launcher.supervisor import Supervisor
-from pullpush.launcher.topology import MIN_WORKER_NICENESS, get_worker_name, get_worker_niceness
+from pullpush.launcher.topology import MIN_WORKER_NICENESS, get_worker_niceness
 
 _EVALUATION_BATCH_SIZE = 2048
 
@@ -33,21 +35,23 @@ def _run_evaluator(config: Config, task: Task, on_ready: Callable[[], None]) -> 
 
 
 def _run_worker(config: Config, task: Task, scenario: Scenario, index: int, on_ready: Callable[[], None]) -> None:
-    """A revoked worker ends without an error, so that it is not restarted."""
+    """A worker that has lost its index ends without an error, so that it is not restarted."""
     try:
         train_worker(config, task, scenario, index, on_ready)
     except RunFailedError as error:
         with Client(config.path) as client, contextlib.suppress(UnavailableError):
-            if index in client.get_status().revoked:
+            if client.get_status().state != "failed":
                 return print_error(str(error))
         raise
 
 
-def run_fleet(config: Config, scenario: Scenario) -> None:
+def run_fleet(config: Config, scenario: Scenario, spare_index: int | None = None) -> None:
     """Returns when the run has ended. Raises CrashLoopError if the forks keep failing."""
     site_count = len(set(config.worker_sites))
     task = create_task(scenario.task, worker_count=config.worker_count, site_count=site_count, seed=scenario.seed)
     prepare_for_fork(task)
+    if spare_index is not None:
+        return _run_worker(config, task, msgspec.structs.replace(scenario, attacker_count=0), spare_index, lambda: None)
     processes = [ForkedProcess("evaluator", functools.partial(_run_evaluator, config, task), MIN_WORKER_NICENESS)]
     niceness = get_worker_niceness(config.worker_count)
     for index in range(config.worker_count):
@@ -59,7 +63,7 @@ def run_fleet(config: Config, scenario: Scenario) -> None:
 
 if __name__ == "__main__":
     try:
-        run_fleet(Config.load(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Scenario))
+        run_fleet(Config.load(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Scenario), *map(int, sys.argv[3:]))
     except CrashLoopError as error:
         print_error(str(error))
         os._exit(1)

@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from pullpush.client import Client
-from pullpush.config import Config
+from pullpush.config import Config, get_worker_name
 from pullpush.demo.attacks import ATTACK_NAMES
 from pullpush.demo.tasks import TASKS, create_task
 from pullpush.demo.training import Scenario
@@ -18,7 +18,9 @@ from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptPolicy
+from pullpush.launcher.topology import MIN_WORKER_NICENESS
 from pullpush.storage.model_file import conform_tensors, load_model, save_model
+from pullpush.transport.credentials import HOST_VARIABLE
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
 
@@ -51,8 +53,17 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
         environment = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
         log_path = run.cluster.log_directory / "workers.log"
         fleet = ManagedProcess("workers", command, log_path, environment)
+
+        def create_spare(index: int, host: str) -> ManagedProcess:
+            name = get_worker_name(index)
+            log_path = run.cluster.log_directory / f"{name}.log"
+            spare_environment = environment | {HOST_VARIABLE: host}
+            return ManagedProcess(
+                name, [*command, str(index)], log_path, spare_environment, niceness=MIN_WORKER_NICENESS
+            )
+
         policy = ScriptPolicy(allow_early_exit=True)  # The forks share one status file.
-        summary = run.execute([fleet], policy, {"attackers": list(range(attacker_count))}).summary
+        summary = run.execute([fleet], create_spare, policy, {"attackers": list(range(attacker_count))}).summary
         report_path = options.directory / "report.html"
         with Client(run.config) as client:
             write_report(client, RunFiles.locate(path), report_path)

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 
+import msgspec
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, generate_latest, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -138,6 +139,14 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
         yield _create_gauge("quorum", "Contributions that a commit needs.", leader.quorum)
         yield _create_gauge("contributions", "Complete contributions to the open round.", leader.contribution_count)
         yield _create_gauge("revoked_workers", "Workers that the operator has revoked.", len(leader.revoked))
+        yield _create_gauge(
+            "drained_workers", "Workers that the operator has drained.", sum(map(len, leader.hosts.drained.values()))
+        )
+        host_states = GaugeMetricFamily("pullpush_host_state", "1 for a host in this state.", labels=["host", "state"])
+        for state, hosts in msgspec.structs.asdict(leader.hosts).items():
+            for host in hosts:
+                host_states.add_metric([host, state], 1)
+        yield host_states
         connected = dict.fromkeys(overview.site_sizes, 0) | leader.connected_workers
         yield _create_gauges("connected_workers", "Workers connected to the leader.", "site", connected)
 

@@ -1,5 +1,6 @@
 """The text of `pullpush status`."""
 
+from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 
 from pullpush.inspection.overview import Overview
@@ -37,7 +38,11 @@ def format_overview(overview: Overview) -> str:
         sites = [f"{site} {leader.connected_workers.get(site, 0)}/{size}" for site, size in overview.site_sizes.items()]
         rows.append(("Workers", f"connected: {', '.join(sites)}; quorum {leader.quorum}"))
         rows.append(("Leader", leader.leader))
-        rows.append(("Revoked", ", ".join(map(str, leader.revoked))))
+        hosts = leader.hosts
+        rows += [("Absent", format_hosts(hosts.absent)), ("Hung", format_hosts(hosts.hung))]
+        rows += [("Spares", ", ".join(hosts.spare)), ("Taken over", format_hosts(hosts.taken_over))]
+        revoked = [", ".join(hosts.revoked), _format_indices(leader.revoked) if leader.revoked else ""]
+        rows += [("Drained", format_hosts(hosts.drained)), ("Revoked", "; ".join(filter(None, revoked)))]
     if leader or is_open:
         rows.append(("Unreachable", ", ".join(name for name, is_up in overview.servers.items() if not is_up)))
     for name, replica in overview.replicas.items():
@@ -56,6 +61,17 @@ def format_overview(overview: Overview) -> str:
         rows.append(("Clipped", f"recent steps with an outlying gradient, by worker: {counts}"))
     rows += [("Warning", text) for text in describe_left_out_workers(overview.left_out_workers)]
     return "\n".join(f"{label:<12}{text}" for label, text in rows if text)
+
+
+def format_hosts(host_indices: Mapping[str, Sequence[int]]) -> str:
+    """Returns each host with its worker indices, as in "gpu-a1 (workers 0, 1), gpu-a2 (worker 2)"."""
+    return ", ".join(
+        f"{host} ({_format_indices(indices)})" if indices else host for host, indices in host_indices.items()
+    )
+
+
+def _format_indices(indices: Sequence[int]) -> str:
+    return f"{'workers' if len(indices) > 1 else 'worker'} {', '.join(map(str, indices))}"
 
 
 def _format_time(time: datetime) -> str:

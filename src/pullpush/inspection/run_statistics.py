@@ -24,14 +24,14 @@ class WorkerTotals:
     """One worker's part in a range of rounds."""
 
     round_count: int = 0
-    """Rounds in which it was part of the run: after it was added, and until it was revoked."""
+    """Rounds in which it was part of the run: after it was added, and until it was revoked or drained."""
     accepted_count: int = 0
     step_count: int = 0
     trust_sum: float = 0.0
     lowest_trusts: list[float] = field(default_factory=list)
     """`lowest_trust` of each accepted contribution. Releases up to 0.2.3 recorded none."""
     reasons: Counter[str] = field(default_factory=Counter)
-    """Rounds without it: by `filtered`, `absent`, `revoked` or the reason of the refusal."""
+    """Rounds without it: by `filtered`, `absent`, `revoked`, `drained` or the reason of the refusal."""
 
     @property
     def mean_lowest_trust(self) -> float | None:
@@ -102,7 +102,7 @@ class RunStatistics:
         totals = dict.fromkeys(("compute", "discarded", "waiting"), 0.0)
         for record, seconds, worker_count in zip(self.rounds, self.round_seconds, self.worker_counts, strict=True):
             timing = timings.get(record.round)
-            available_seconds = seconds * (worker_count - len(record.revoked))
+            available_seconds = seconds * (worker_count - len(record.excluded_workers))
             # Workers report their own times, so each is capped at the round's duration.
             compute = sum(
                 min(contribution.train_seconds, seconds) for contribution in record.sealed if contribution.trust > 0
@@ -124,11 +124,11 @@ class RunStatistics:
         workers = [WorkerTotals() for _ in self.worker_sites]
         for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
             sealed = {contribution.worker: contribution for contribution in record.sealed}
-            revoked = set(record.revoked)
+            excluded = record.excluded_workers
             for index, totals in enumerate(workers):
-                if index not in sealed and (index >= worker_count or index in revoked):
-                    if index in revoked:
-                        totals.reasons["revoked"] += 1
+                if index not in sealed and (index >= worker_count or index in excluded):
+                    if index in excluded:
+                        totals.reasons["revoked" if index in record.revoked else "drained"] += 1
                     continue
                 totals.round_count += 1
                 if (contribution := sealed.get(index)) and contribution.trust > 0:
@@ -160,11 +160,11 @@ class RunStatistics:
 
     @cached_property
     def absent_round_counts(self) -> dict[str, int]:
-        """By site: the rounds in which it had unrevoked workers, and none of them was in the sealed set."""
+        """By site: the rounds in which it had workers in use, and none of them was in the sealed set."""
         counts = dict.fromkeys(self.worker_sites, 0)
         for record, worker_count in zip(self.rounds, self.worker_counts, strict=True):
-            revoked = set(record.revoked)
-            expected = {site for index, site in enumerate(self.worker_sites[:worker_count]) if index not in revoked}
+            excluded = record.excluded_workers
+            expected = {site for index, site in enumerate(self.worker_sites[:worker_count]) if index not in excluded}
             for site in expected - {self.worker_sites[contribution.worker] for contribution in record.sealed}:
                 counts[site] += 1
         return counts
@@ -197,7 +197,7 @@ class RunStatistics:
             down_weighted &= self._select_last_rounds(DOWN_WEIGHTED_WINDOW)._find_down_weighted_workers()
         result = []
         for index, totals in enumerate(recent.worker_totals):
-            if totals.round_count < _MIN_LEFT_OUT_WINDOW or index in self.records[-1].revoked:
+            if totals.round_count < _MIN_LEFT_OUT_WINDOW or index in self.records[-1].excluded_workers:
                 continue
             if totals.trust_sum < _LEFT_OUT_TRUST * totals.round_count or index in down_weighted:
                 reasons = totals.reasons + Counter({"down-weighted": totals.accepted_count})

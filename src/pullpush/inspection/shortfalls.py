@@ -34,11 +34,11 @@ def _find_faulty_sites(statistics: RunStatistics, byzantine_fraction: float) -> 
 
 
 def _find_sites_without_contributions(statistics: RunStatistics) -> set[str]:
-    """Returns the sites that still have unrevoked workers, and are in no round's sealed set."""
+    """Returns the sites that still have workers in use, and are in no round's sealed set."""
     sites = statistics.worker_sites
-    revoked = set(statistics.records[-1].revoked)
+    excluded = statistics.records[-1].excluded_workers
     sealed_sites = {sites[member.worker] for record in statistics.rounds for member in record.sealed}
-    return {site for index, site in enumerate(sites) if index not in revoked} - sealed_sites
+    return {site for index, site in enumerate(sites) if index not in excluded} - sealed_sites
 
 
 def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:

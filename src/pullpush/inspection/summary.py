@@ -66,11 +66,6 @@ def describe_record(record: Record) -> dict[str, Any]:
     }
 
 
-def get_file_revision(record: Record) -> int:
-    """Returns the `run.revision` that the run had adopted at this round, or 0 if it recorded none."""
-    return record.membership.file_version[0] if record.membership and record.membership.file_version else 0
-
-
 def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
     """Returns the content of summary.json. Times run from the commit of round 0 to the last commit."""
     head = statistics.records[-1]
@@ -96,7 +91,6 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
         "sites": statistics.site_totals,
         "absent_rounds": statistics.absent_round_counts,
         "revoked": list(head.revoked),
-        "first_revision": get_file_revision(statistics.records[0]),
         "left_out_workers": msgspec.to_builtins(statistics.find_left_out_workers()),
     }
 
@@ -152,6 +146,8 @@ def write_run_outputs(
     summary = summarize_statistics(statistics) | {"model_file": model_name, "gate": msgspec.to_builtins(verdict)}
     with contextlib.suppress(OSError, IntegrityError):  # Some revocations may follow the last round.
         summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))
+        if (membership := records[-1].membership) and membership.roster:
+            summary["revoked_hosts"] = sorted(membership.roster.find_revoked_hosts(client.get_revocations()))
     for evaluation in gate.read_evaluations([head]):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
     summary |= extra_fields

@@ -45,6 +45,10 @@ class ScriptMonitor:
         self._is_command_reporting = False
         self._ended_processes: set[ManagedProcess] = set()
 
+    def add_process(self, process: ManagedProcess) -> None:
+        """Watches `process` in place of any other with its name."""
+        self._watches = [*(watch for watch in self._watches if watch.process.name != process.name), _Watch(process)]
+
     def read_statuses(self) -> dict[ManagedProcess, WorkerStatus | None]:
         """Returns each process's status. It is None until some copy has shown that the command can write one."""
         statuses = {watch.process: watch.process.read_status() for watch in self._watches}

@@ -91,6 +91,12 @@ class Supervisor:
                 self._on_failure(entry.process.name)
                 self._record_failure(entry, exit_code, restart and self._should_restart(entry.process.name))
 
+    def add_process(self, process: Process) -> None:
+        """Starts `process`, and watches it in place of any other with its name, which must have exited."""
+        entry = _Entry(process, time.monotonic())
+        self._entries = [*(other for other in self._entries if other.process.name != process.name), entry]
+        self._restart_process(entry)
+
     def _restart_process(self, entry: _Entry) -> None:
         """A command that started before may start again, so an error counts as one more failure."""
         try:
@@ -139,12 +145,17 @@ class Supervisor:
         """Whether every process has finished."""
         return all(entry.is_finished for entry in self._entries)
 
-    def run(self, tolerated_count: float = math.inf, on_poll: Callable[[], None] = lambda: None) -> None:
-        """Polls, and calls `on_poll`, until every process has finished.
+    def run(
+        self,
+        tolerated_count: float = math.inf,
+        on_poll: Callable[[], None] = lambda: None,
+        is_waiting: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Polls, and calls `on_poll`, until every process has finished and `is_waiting` expects no other.
 
         Raises CrashLoopError if all unfinished processes, or more than `tolerated_count`, are crash-looping.
         """
-        while not self.is_finished:
+        while not self.is_finished or is_waiting():
             time.sleep(POLL_SECONDS)
             self.poll()
             on_poll()

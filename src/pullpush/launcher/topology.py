@@ -10,11 +10,11 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from pullpush.concurrency import get_core_count
-from pullpush.config import Config, Role, ServerSpec
+from pullpush.config import Config, Role, ServerSpec, get_worker_name
 from pullpush.errors import ConfigError
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
-from pullpush.transport.credentials import OPERATOR, Identity
+from pullpush.transport.credentials import HOST_VARIABLE, OPERATOR, Identity
 
 REPLICA_COUNT = 3
 MIN_WORKER_NICENESS = 10
@@ -95,11 +95,6 @@ def get_worker_indices(config: Config) -> dict[str, list[int]]:
     return dict(host_indices)
 
 
-def get_worker_name(index: int) -> str:
-    """Returns the name of a worker's process."""
-    return f"worker-{index}"
-
-
 def get_worker_environment(config: Config, index: int, local_indices: Sequence[int]) -> dict[str, str]:
     """Returns the variables that give a worker its identity. `local_indices` are the workers of its host."""
     values = {
@@ -119,17 +114,27 @@ def get_worker_environment(config: Config, index: int, local_indices: Sequence[i
 def create_worker_processes(
     config: Config, indices: Sequence[int], command: Sequence[str], log_directory: Path | None
 ) -> list[ManagedProcess]:
-    """Returns one copy of `command` per worker index, not yet started, at a lower priority than the servers."""
-    return [
-        ManagedProcess(
-            get_worker_name(index),
-            command,
-            log_directory / f"{get_worker_name(index)}.log" if log_directory else None,
-            get_worker_environment(config, index, indices),
-            niceness=get_worker_niceness(len(indices)),
-        )
-        for index in indices
-    ]
+    """Returns one copy of `command` per worker index, on the host that the cluster file lists for it."""
+    hosts = config.worker_hosts
+    return [create_worker_process(config, index, indices, command, log_directory, hosts[index]) for index in indices]
+
+
+def create_worker_process(
+    config: Config,
+    index: int,
+    local_indices: Sequence[int],
+    command: Sequence[str],
+    log_directory: Path | None,
+    host: str,
+) -> ManagedProcess:
+    """Returns a copy of `command` as worker `index` of `host`, not yet started, at a lower priority than servers."""
+    return ManagedProcess(
+        get_worker_name(index),
+        command,
+        log_directory / f"{get_worker_name(index)}.log" if log_directory else None,
+        get_worker_environment(config, index, local_indices) | {HOST_VARIABLE: host},
+        niceness=get_worker_niceness(len(local_indices)),
+    )
 
 
 def get_worker_niceness(worker_count: int) -> int:

@@ -105,7 +105,8 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
             first_index += count
         pacing = msgspec.structs.asdict(self.pacing) if self.pacing else {}
         run = msgspec.structs.replace(config.run, quorum=self.quorum, revoked_workers=None, **pacing)
-        return Config(msgspec.structs.replace(config.document, run=run, workers=tuple(groups)), config.path)
+        document = msgspec.structs.replace(config.document, run=run, workers=tuple(groups), spares=())
+        return Config(document, config.path, len(self.roster.drained_indices) if self.roster else 0)
 
 
 class Ballot(NamedTuple):

@@ -11,6 +11,7 @@ from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
+from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 
 PROTOCOL_VERSION = 7
@@ -95,6 +96,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
     hosts: dict[int, str]
     """By worker index: the host as which it runs."""
     worker_count: int
+    quorum: int
     is_waiting: bool
     """Whether it may get further indices, as a spare does."""
     report_seconds: float
@@ -277,7 +279,7 @@ class ReplicaStatus(Struct, frozen=True):
     """Those of the resumptions for which it holds its head, or held it until it stored the decision."""
     dropped_generations: frozenset[int] = frozenset()
     """Those of the resumptions that it once stored, and then found overtaken."""
-    revoked: frozenset[int] = frozenset()
+    revoked: frozenset[Revocation] = frozenset()
     filter_id: AttemptId | None = None
     """The newest committed round whose rule state it holds."""
     proposed_membership: Membership | None = None

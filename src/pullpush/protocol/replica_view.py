@@ -11,6 +11,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import NO_RESUMPTION, Record, Resumption
+from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 
 _REPLACED_PROBLEM = "answers from an outdated address; stop it there, and start it from its newest bundle"
@@ -254,8 +255,8 @@ class ReplicaView:
         return max((status.log_id for status in self.statuses.values()), default=NO_LOG_ID)
 
     @property
-    def revoked(self) -> frozenset[int]:
-        """The workers whose revocation some replica has stored."""
+    def revoked(self) -> frozenset[Revocation]:
+        """The revocations that some replica has stored."""
         return frozenset().union(*(status.revoked for status in self.statuses.values()))
 
     @property

@@ -11,6 +11,7 @@ from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import (
     Acknowledgement,
     Announcement,
+    Assignment,
     CommitRequest,
     JoinReply,
     MembershipChange,
@@ -22,6 +23,7 @@ from pullpush.protocol.messages import (
     RunStatus,
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
+from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 
 FINISHED_TIMEOUT_SECONDS = 30.0
@@ -78,7 +80,8 @@ JOIN = MessageRoute[AttemptId | None, JoinReply]("join", _WORKER)
 ANNOUNCEMENT = MessageRoute[None, Announcement]("announcement", _WORKER)
 FINISHED = MessageRoute[None, bool]("finished", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
-REVOKE = MessageRoute[set[int], bool]("revoke", _OPERATOR)
+HOST_REPORT = MessageRoute[set[int], Assignment | None]("host-report", (*_WORKER, *_OPERATOR))
+REVOKE = MessageRoute[set[str], bool]("revoke", _OPERATOR)
 RETRY = MessageRoute[None, bool]("retry", _OPERATOR)
 MEMBERSHIP = MessageRoute[None, Membership]("membership", _OPERATOR)
 CHANGE_MEMBERSHIP = MessageRoute[MembershipChange, Membership]("change-membership", _OPERATOR)
@@ -104,8 +107,8 @@ INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
 COMMIT = MessageRoute[CommitRequest, Acknowledgement]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
-ADD_REVOKED = MessageRoute[frozenset[int], bool]("add-revoked", _COORDINATOR)
-RESTORE_REVOKED = MessageRoute[frozenset[int], bool]("restore-revoked", _OPERATOR)
+ADD_REVOKED = MessageRoute[frozenset[Revocation], bool]("add-revoked", _COORDINATOR)
+RESTORE_REVOKED = MessageRoute[frozenset[Revocation], bool]("restore-revoked", _OPERATOR)
 PROMISE = MessageRoute[Ballot, Acknowledgement]("promise", _COORDINATOR)
 SET_MEMBERSHIP = MessageRoute[AcceptedMembership, Acknowledgement]("set-membership", _COORDINATOR)
 SET_FAILURE = MessageRoute[RunFailure, bool]("set-failure", _COORDINATOR)

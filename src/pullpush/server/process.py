@@ -32,8 +32,9 @@ _RESERVED_DESCRIPTORS = 64
 def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> None:
     """Raises ConfigError if the server cannot hold one connection for each worker and launcher that it serves."""
     server = config.servers[name]
+    workers, spares = config.document.workers, config.document.spares
     peer_counts = {
-        "coordinator": config.worker_count + len({group.host for group in config.document.workers}),
+        "coordinator": config.worker_count + 2 * (len({group.host for group in workers}) + len(spares)),
         "aggregator": config.worker_sites.count(server.site),
     }
     required_count = peer_counts.get(server.role, 0) + 2 * len(config.servers) + _RESERVED_DESCRIPTORS

@@ -28,6 +28,8 @@ from pullpush.protocol.records import (
     get_fixed_settings,
     resolve_fixed_settings,
 )
+from pullpush.protocol.roster import Revocation, select_hosts, sort_revocations
+from pullpush.revocation_files import EARLIER_VERSION_PATTERNS, append_revoked_hosts
 from pullpush.storage.blocking_read import ReadRunner
 from pullpush.storage.sources import check_parent
 from pullpush.storage.store import TIMINGS_FILE_NAME, Store
@@ -37,8 +39,6 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
 
 INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
-CLUSTER_FILE_VERSION_NAME = "cluster-file-version-{}.toml"
-"""By revision, in the operator's credentials and in an archive. These copies show which host had each worker index."""
 _REMEDY = "repeat `pullpush archive` to complete it"
 
 _logger = logging.getLogger(__name__)
@@ -49,7 +49,7 @@ class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     round: int
     model_hash: str
-    revoked: tuple[int, ...] = ()
+    revoked: tuple[Revocation, ...] = ()
 
 
 @contextlib.contextmanager
@@ -80,7 +80,7 @@ def write_archive(
     evaluation_lines: Sequence[bytes] | None,
     cluster_file: Path,
     replay_round: Callable[[int], ModelState],
-    revoked: Collection[int],
+    revoked: Collection[Revocation],
     last_valid_config: Config | None,
 ) -> None:
     """Copies each of `records` that is missing or damaged in `store`, and the files beside `cluster_file`.
@@ -114,26 +114,17 @@ def write_archive(
     last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, records[0])
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
-    _copy_cluster_file_versions(cluster_file, store.directory, last_valid_config)
     if evaluation_lines is not None:
         _merge_lines(evaluation_lines, store.directory / EVALUATIONS_FILE_NAME)
+    append_revoked_hosts(store.directory / CLUSTER_FILE_NAME, select_hosts(revoked))
+    parent = last_valid_config.credentials_directory if last_valid_config else cluster_file.parent
+    for source in (path for pattern in EARLIER_VERSION_PATTERNS for path in parent.glob(pattern)):
+        write_durably(store.directory / source.name, [source.read_bytes()])
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number < len(records)])
-    if not last_valid_config and has_modified_cluster_file(cluster_file):  # The copy must show that too.
-        timings_status = cluster_file.with_name(TIMINGS_FILE_NAME).stat()
-        os.utime(store.directory / TIMINGS_FILE_NAME, ns=(timings_status.st_atime_ns, timings_status.st_mtime_ns))
     for record in records:
         if not _is_round_intact(store, slicing, record):
             copy_round(record)
-
-
-def has_modified_cluster_file(cluster_file: Path) -> bool:
-    """Returns whether `cluster_file` is in an archive, and is newer than the timings, which are written after it."""
-    timings_path = cluster_file.with_name(TIMINGS_FILE_NAME)
-    if not (cluster_file.exists() and timings_path.exists()):
-        return False
-    tolerance_ns = 0 if cluster_file.with_name(INDEX_FILE_NAME).exists() else 2 * 10**9  # 0028d99 wrote them first.
-    return cluster_file.stat().st_mtime_ns > timings_path.stat().st_mtime_ns + tolerance_ns
 
 
 def check_archive_index(store: Store) -> None:
@@ -187,21 +178,21 @@ def check_archive_end(store: Store, last_record: Record) -> None:
 def declare_archive_end(store: Store, last_record: Record) -> None:
     """Writes the index if `check_archive_end` needs one. Call it once every round is verified."""
     if _lacks_end(store, last_record):
-        _write_index(store, last_record, last_record.revoked)
+        _write_index(store, last_record, last_record.get_revocations())
 
 
 def _lacks_end(store: Store, last_record: Record) -> bool:
     return not (last_record.commit.is_final or _read_index(store) or is_replica_directory(store))
 
 
-def _write_index(store: Store, last_record: Record, revoked: Collection[int]) -> None:
+def _write_index(store: Store, last_record: Record, revoked: Collection[Revocation]) -> None:
     commit = last_record.commit
-    index = ArchiveIndex(round=commit.round, model_hash=commit.model_hash, revoked=tuple(sorted(revoked)))
+    index = ArchiveIndex(round=commit.round, model_hash=commit.model_hash, revoked=sort_revocations(revoked))
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
 
 
-def read_archived_revocations(store: Store) -> tuple[int, ...]:
-    """Returns the workers that were revoked when the archive was written. Raises IntegrityError for a damaged index."""
+def read_archived_revocations(store: Store) -> tuple[Revocation, ...]:
+    """Returns the revocations from when the archive was written. Raises IntegrityError for a damaged index."""
     return index.revoked if (index := _read_index(store)) else ()
 
 
@@ -308,16 +299,6 @@ def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | N
         restored.document.save(target)
     elif is_valid or not target.exists():
         write_durably(target, [content])
-
-
-def _copy_cluster_file_versions(cluster_file: Path, archive_directory: Path, config: Config | None) -> None:
-    """Copies the versions that `init` or another archive has kept. Without any, `config` is the only known version."""
-    parent = config.credentials_directory if config else cluster_file.parent
-    sources = list(parent.glob(CLUSTER_FILE_VERSION_NAME.format("*")))
-    for source in sources:
-        write_durably(archive_directory / source.name, [source.read_bytes()])
-    if config and not any(archive_directory.glob(CLUSTER_FILE_VERSION_NAME.format("*"))):
-        config.document.save(archive_directory / CLUSTER_FILE_VERSION_NAME.format(config.run.revision or 0))
 
 
 def _merge_lines(lines: Sequence[bytes], target: Path) -> None:

@@ -15,10 +15,12 @@ from pullpush.transport.credentials import (
     AUTHORITY,
     ETCD_AUTHORITY,
     ETCD_CLIENT,
+    HOST_URI_PREFIX,
     OPERATOR,
     SKETCH_SEED_FILE,
     Identity,
     generate_sketch_seed,
+    list_worker_identities,
 )
 
 VALIDITY_DAYS = 365
@@ -41,20 +43,20 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
     if not (directory / SKETCH_SEED_FILE).exists():
         write_secret(SKETCH_SEED_FILE, generate_sketch_seed() if sketch_seed is None else str(sketch_seed).encode())
     hosts = {Identity(server.role, server.name): server.host for server in config.servers.values()}
-    indices = [index for index in range(config.worker_count) if index not in config.revoked_workers]
-    workers = [Identity("worker", str(index)) for index in indices]
-    for identity in (OPERATOR, ETCD_CLIENT, *hosts, *workers):
+    for identity in (OPERATOR, ETCD_CLIENT, *hosts, *list_worker_identities(config)):
         if not (directory / identity.file_name).exists():
             extensions = _list_extensions(identity, hosts.get(identity))
             authority_key_path = directory / f"{identity.authority}.key"
-            name = f"{identity.role}:{identity.name}"
+            name = f"{identity.role}:{'host' if identity.is_host else identity.name}"
             certificate, key = _issue_certificate(name, authority_key_path, extensions, now)
             write_secret(identity.file_name, certificate + key)
 
 
 def _list_extensions(identity: Identity, server_host: str | None) -> list[x509.ExtensionType]:
     if server_host is None:
-        return [x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])]
+        usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
+        uri = x509.UniformResourceIdentifier(HOST_URI_PREFIX + identity.name)
+        return [usage, x509.SubjectAlternativeName([uri])] if identity.is_host else [usage]
     host_name: x509.GeneralName
     try:
         host_name = x509.IPAddress(ipaddress.ip_address(server_host))

@@ -6,13 +6,11 @@ etcd has a certificate authority of its own, so no worker's certificate is valid
 import os
 import secrets
 import ssl
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from pullpush.config import Config, get_worker_name
 from pullpush.errors import ConfigError
-from pullpush.files import write_durably
 
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
@@ -66,16 +64,11 @@ def get_host_identity(host: str, index: int | None = None) -> Identity:
     return Identity("worker", host, is_host=True, index=index)
 
 
-def list_worker_identities(config: Config) -> dict[Identity, str]:
-    """Returns the identities of the hosts that are not revoked, each with the `host` of its entry."""
-    machines = (group.host for group in config.document.workers for _ in range(group.count))
-    workers = [
-        (get_host_identity(host, index), machine)
-        for index, (host, machine) in enumerate(zip(config.worker_hosts, machines, strict=True))
-        if host not in config.revoked_hosts and index not in config.revoked_workers
-    ]
-    spares = [spare.host for spare in config.document.spares if spare.host not in config.revoked_hosts]
-    return dict(workers) | {get_host_identity(host): host for host in spares}
+def list_worker_identities(config: Config) -> set[Identity]:
+    """Returns the identities of the worker hosts and the spares that are not revoked."""
+    hosts = [(host, index) for index, host in enumerate(config.worker_hosts) if index not in config.revoked_workers]
+    entries = *hosts, *((spare.host, None) for spare in config.document.spares)
+    return {get_host_identity(host, index) for host, index in entries if host not in config.revoked_hosts}
 
 
 def find_worker_identity(config: Config, index: int, host: str | None = None) -> Identity:
@@ -134,14 +127,3 @@ def read_sketch_seed(config: Config) -> int:
             "If no copy is intact, write the same secret number of 30 digits to that file on every aggregator's host"
         )
     return int(content)
-
-
-def record_revocations(config: Config, worker_indices: Iterable[int]) -> None:
-    """Records revoked workers beside their certificates, where `init --template` finds them after the servers stop."""
-    for index in worker_indices:
-        write_durably(config.credentials_directory / f"worker-{index}.revoked", [], 0o600)
-
-
-def read_revocations(config: Config) -> set[int]:
-    """Returns the worker indices that `record_revocations` has recorded."""
-    return {int(path.stem.removeprefix("worker-")) for path in config.credentials_directory.glob("worker-*.revoked")}

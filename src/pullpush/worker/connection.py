@@ -20,7 +20,7 @@ from pullpush.protocol.records import AttemptId
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE, SUBSCRIBE_PATH
 from pullpush.transport.client import Transport
-from pullpush.transport.credentials import Identity
+from pullpush.transport.credentials import find_worker_identity
 
 _JOIN_ERRORS = {"revoked": RunFailedError, "version": ConfigError, "forked": IntegrityError}
 _WARNING_SECONDS = 30.0
@@ -42,9 +42,9 @@ class Connection:
     """
 
     def __init__(self, config: Config, index: int) -> None:
-        self.transport = Transport(config, Identity("worker", str(index)))
+        self.transport = Transport(config, find_worker_identity(config, index))
         self.index = index
-        self.site = config.worker_sites[index]
+        self.site = config.worker_sites[index] if index < config.worker_count else ""
         self.announcement: Announcement | None = None
         """The newest round ever announced. It never goes back."""
         self.opened_at = 0.0
@@ -183,8 +183,6 @@ class Connection:
         self._leader_name = name
         if announcement.failure:
             self.error = RunFailedError(announcement.failure)
-        elif self.index in announcement.revoked:
-            self.error = RunFailedError(f"the operator revoked worker {self.index}")
         for callback in self.announcement_callbacks:
             callback()
         self.changed.notify()
@@ -212,6 +210,7 @@ class Connection:
             if error.reason in _JOIN_ERRORS and (is_fork_fatal or error.reason != "forked"):
                 self.error = _JOIN_ERRORS[error.reason](error.detail)
                 self.changed.notify()
+            self._last_problem = error.detail
             raise
 
     async def join_run(self, known: AttemptId | None = None, *, is_fork_fatal: bool = True) -> JoinReply:

@@ -9,6 +9,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
 from pullpush.host_state import select_host_state_directory
+from pullpush.transport.credentials import HOST_VARIABLE
 
 CLUSTER_FILE_VARIABLE = "PULLPUSH_CLUSTER_FILE"
 WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"
@@ -31,8 +32,11 @@ def resolve_worker_index(config: Config, index: int | None) -> int:
         raise ConfigError(f"`index` is {index}, but {WORKER_INDEX_VARIABLE} is {assigned}; omit `index`")
     if not text:
         raise ConfigError(f"no worker index: pass `index`, set {WORKER_INDEX_VARIABLE}, or use `pullpush workers`")
-    if not text.isdecimal() or int(text) >= config.worker_count:
-        raise ConfigError(f"{config.path}: worker indices are 0 to {config.worker_count - 1}, not {text}")
+    # A spare's bundle can predate the worker that it takes over.
+    count_text = os.environ.get("PULLPUSH_WORKER_COUNT", "") if assigned and HOST_VARIABLE in os.environ else ""
+    worker_count = max(config.worker_count, int(count_text) if count_text.isdecimal() else 0)
+    if not text.isdecimal() or int(text) >= worker_count:
+        raise ConfigError(f"{config.path}: worker indices are 0 to {worker_count - 1}, not {text}")
     return int(text)
 
 

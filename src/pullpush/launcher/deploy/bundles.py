@@ -1,6 +1,6 @@
 """One directory per host and role, with the cluster file and only the credentials and the model that it needs."""
 
-import contextlib
+import dataclasses
 import filecmp
 import secrets
 from collections import defaultdict
@@ -17,9 +17,17 @@ from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES, VERSIONS_FILE_NAME, add_counters
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
-from pullpush.storage.archive import CLUSTER_FILE_VERSION_NAME
 from pullpush.transport.certificate_authority import create_credentials
-from pullpush.transport.credentials import AUTHORITY, ETCD_AUTHORITY, ETCD_CLIENT, OPERATOR, SKETCH_SEED_FILE, Identity
+from pullpush.transport.credentials import (
+    AUTHORITY,
+    ETCD_AUTHORITY,
+    ETCD_CLIENT,
+    OPERATOR,
+    SKETCH_SEED_FILE,
+    Identity,
+    find_worker_identity,
+    get_host_identity,
+)
 
 RUN_ID_FILE_NAME = "run.id"
 """Distinguishes two runs, even with the same initial model. Renewing the certificates does not change it."""
@@ -60,18 +68,22 @@ def list_server_credentials(config: Config, server: ServerSpec) -> set[str]:
     return names | {f"{ETCD_AUTHORITY}.pem", ETCD_CLIENT.file_name}
 
 
-def list_worker_credentials(indices: Iterable[int]) -> set[str]:
-    """Returns the names of the credential files that these workers read."""
-    return {f"{AUTHORITY}.pem", *(Identity("worker", str(index)).file_name for index in indices)}
-
-
-def get_admitted_indices(config: Config) -> dict[str, list[int]]:
-    """Returns the worker indices of each host, without `run.revoked_workers` and the hosts that have no others."""
-    return {
-        host: admitted
-        for host, indices in get_worker_indices(config).items()
-        if (admitted := [index for index in indices if index not in config.revoked_workers])
+def list_host_identities(config: Config) -> dict[str, list[Identity]]:
+    """Returns the certificates of each worker host and spare that is not revoked, by the `host` of its entries."""
+    identities = defaultdict[str, dict[Identity, None]](dict)
+    for host, indices in get_worker_indices(config).items():
+        for index in indices:
+            if (name := config.worker_hosts[index]) not in config.revoked_hosts and index not in config.revoked_workers:
+                identities[host][dataclasses.replace(find_worker_identity(config, index, name), index=None)] = None
+    spares = [spare.host for spare in config.document.spares if spare.host not in config.revoked_hosts]
+    return {host: list(keys) for host, keys in identities.items()} | {
+        host: [get_host_identity(host)] for host in spares
     }
+
+
+def list_worker_credentials(identities: Iterable[Identity]) -> set[str]:
+    """Returns the names of the credential files that a host's workers read."""
+    return {f"{AUTHORITY}.pem", *(identity.file_name for identity in identities)}
 
 
 def list_bundles(config: Config) -> list[Bundle]:
@@ -84,10 +96,10 @@ def list_bundles(config: Config) -> list[Bundle]:
     for host, names in server_names.items():
         parent_name = BUNDLES_DIRECTORY_NAME if host in first_server_hosts else SERVER_BUNDLES_DIRECTORY_NAME
         bundles.append(Bundle(host, config.resolve_path(parent_name, host), names, is_for_servers=True))
-    for host, indices in get_admitted_indices(config).items():
+    for host, identities in list_host_identities(config).items():
         parent_name = WORKER_BUNDLES_DIRECTORY_NAME if host in first_server_hosts else BUNDLES_DIRECTORY_NAME
         directory = config.resolve_path(parent_name, host)
-        bundles.append(Bundle(host, directory, list_worker_credentials(indices), is_for_servers=False))
+        bundles.append(Bundle(host, directory, list_worker_credentials(identities), is_for_servers=False))
     return bundles
 
 
@@ -107,7 +119,7 @@ def _is_worker_bundle(config: Config, host: str) -> bool:
     """Returns whether an earlier `init` gave the host's first bundle to its workers alone."""
     directory = config.resolve_path(BUNDLES_DIRECTORY_NAME, host, RunSettings(rounds=1).credentials_directory)
     names = {path.name for path in directory.glob("*.pem")} - {f"{AUTHORITY}.pem"}
-    return bool(names) and all(name.startswith("worker-") for name in names)
+    return bool(names) and all(name.startswith(("worker-", "host-")) for name in names)
 
 
 def load_certificate(path: Path) -> x509.Certificate:
@@ -134,13 +146,6 @@ def write_bundles(config: Config) -> list[Bundle]:
     document = replace(
         config.document, run=replace(run, revision=_assign_revision(config)), servers=add_counters(config)
     )
-    # Earlier releases kept their versions only in the bundles.
-    for version in (*(earlier.document for earlier in load_cluster_file_versions(config)), document):
-        if (
-            not (path := source / CLUSTER_FILE_VERSION_NAME.format(version.run.revision or 0)).exists()
-            or version is document
-        ):
-            version.save(path)
     bundles = list_bundles(config)
     run_file_names = RUN_ID_FILE_NAME, VERSIONS_FILE_NAME, *EARLIER_MOVE_FILE_NAMES
     server_file_names = {name for name in run_file_names if (source / name).exists()}
@@ -161,18 +166,6 @@ def write_bundles(config: Config) -> list[Bundle]:
     for path in other_paths:
         _copy_file(first_path, path, 0o644)
     return bundles
-
-
-def load_cluster_file_versions(config: Config) -> list[Config]:
-    """Returns the known versions of the cluster file for which `init` wrote bundles, by ascending revision."""
-    parents = config.credentials_directory, config.path.parent
-    paths = [path for parent in parents for path in sorted(parent.glob(CLUSTER_FILE_VERSION_NAME.format("*")))]
-    paths += sorted(config.resolve_path(BUNDLES_DIRECTORY_NAME).glob(f"*/{CLUSTER_FILE_NAME}"))
-    versions = []
-    for path in {path.read_bytes(): path for path in paths}.values():
-        with contextlib.suppress(ConfigError):  # `init` replaces a damaged bundle.
-            versions.append(Config.load(path))
-    return sorted(versions, key=lambda version: version.run.revision or 0)
 
 
 def list_obsolete_bundles(config: Config) -> list[Path]:

@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import socket
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from pullpush.config import Config, ServerSpec
@@ -15,23 +15,23 @@ from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
     WORKER_BUNDLES_DIRECTORY_NAME,
-    get_admitted_indices,
     list_bundles,
+    list_host_identities,
     list_server_credentials,
     list_worker_credentials,
 )
+from pullpush.launcher.deploy.host_workers import HostWorkers
 from pullpush.launcher.deploy.leader_probe import CoordinatorLink
 from pullpush.launcher.deploy.lock_references import list_lock_references, publish_lock_reference
 from pullpush.launcher.deploy.worker_watch import WorkerWatch
 from pullpush.launcher.etcd.member import request_reset
+from pullpush.launcher.host_reporter import HostReporter
 from pullpush.launcher.locks import hold_lock, stop_lock_holder
 from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.script_monitor import DEFAULT_POLICY, ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.launcher.topology import (
     create_server_process,
-    create_worker_processes,
-    get_worker_indices,
 )
 from pullpush.logs import log_event
 from pullpush.server.replica.head_marker import HeadMarker
@@ -86,7 +86,7 @@ def run_servers(config: Config, host: str | None) -> None:
             if server.role == "replica":
                 _check_head_marker(config, server.name)
         _claim_data_directory(config)
-        _supervise(processes, are_servers=True)
+        _supervise_servers(processes)
 
 
 def run_workers(
@@ -96,24 +96,20 @@ def run_workers(
 
     Raises RunFailedError if the run has failed, and CrashLoopError if all workers that remain keep failing.
     """
+    if host in config.revoked_hosts:
+        raise ConfigError(f"{config.path} lists host {host} under [[revoked]], so it runs no worker")
     host = select_host(config, host)
-    if not (indices := get_admitted_indices(config).get(host)):
+    if not (identities := list_host_identities(config).get(host)):
         raise ConfigError(f"{config.path} has no worker on {host}")
-    _check_worker_credentials(config, host, indices)
-    # Revoked workers keep their LOCAL_RANK, so that no other worker moves to their device.
-    all_indices = get_worker_indices(config)[host]
-    all_processes = zip(all_indices, create_worker_processes(config, all_indices, command, None), strict=True)
-    processes = {index: process for index, process in all_processes if index in indices}
+    _check_worker_credentials(config, host, identities)
     state_directory = select_worker_state_directory(config)
+    workers = HostWorkers(config, host, command, state_directory)
     with (
         _hold_command_lock(config, state_directory, host, "workers"),
-        contextlib.closing(CoordinatorLink(config, indices)) as link,
+        contextlib.closing(CoordinatorLink(config, identities)) as link,
+        contextlib.closing(HostReporter(config, identities, workers.hosts)) as reporter,
     ):
-        for process in processes.values():
-            process.attach_status_file(state_directory)
-        watch = WorkerWatch(processes, link, policy)
-        _supervise(list(processes.values()), should_restart=watch.should_restart, on_poll=watch.poll)
-        watch.check_outcome()
+        WorkerWatch(workers, link, reporter, policy).run()
 
 
 def stop_host(config: Config, host: str | None) -> list[str]:
@@ -145,7 +141,7 @@ def reset_etcd_member(config: Config, host: str | None) -> str:
     return members[0].name
 
 
-def _check_worker_credentials(config: Config, host: str, indices: Sequence[int]) -> None:
+def _check_worker_credentials(config: Config, host: str, identities: Sequence[Identity]) -> None:
     """Raises ConfigError if a worker's file is missing, or if this is the bundle of the host's servers."""
     directory = config.credentials_directory
     is_operator_directory = (directory / f"{AUTHORITY}.key").exists()
@@ -155,7 +151,7 @@ def _check_worker_credentials(config: Config, host: str, indices: Sequence[int])
             f"{directory} has a server's keys, which workers must not get; use {WORKER_BUNDLES_DIRECTORY_NAME}/{host} "
             "from `pullpush init`, and run the workers as another user"
         )
-    for name in list_worker_credentials(indices):
+    for name in list_worker_credentials(identities):
         get_credentials_path(config, name)
 
 
@@ -205,26 +201,12 @@ def _check_ports(server: ServerSpec) -> None:
                 ) from None
 
 
-def _supervise(
-    processes: Sequence[ManagedProcess],
-    *,
-    are_servers: bool = False,
-    should_restart: Callable[[str], bool] = lambda _: True,
-    on_poll: Callable[[], None] = lambda: None,
-) -> None:
+def _supervise_servers(processes: Sequence[ManagedProcess]) -> None:
     try:
         for process in processes:
             process.start()
             log_event(f"started {process.name}", "info", pid=process.pid)
-        processes_by_name = {process.name: process for process in processes}
-        supervisor = Supervisor(
-            processes,
-            log_event,
-            are_servers=are_servers,
-            should_restart=should_restart,
-            has_progressed=lambda name: processes_by_name[name].has_contributed(),
-        )
-        supervisor.run(on_poll=on_poll)
+        Supervisor(processes, log_event, are_servers=True).run()
     finally:
         log_event("stopping", "info")
         stop_processes(processes)

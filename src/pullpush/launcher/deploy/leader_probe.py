@@ -28,10 +28,10 @@ class _RevokedError(RunFailedError):
     """The run goes on without this worker."""
 
 
-def is_worker_needed(cluster_file: Path, index: int) -> bool:
+def is_worker_needed(cluster_file: Path, identity: Identity) -> bool:
     """Returns whether to restart an exited worker. Raises RunFailedError if the run has failed."""
     try:
-        head = _read_head(cluster_file, index)
+        head = _read_head(cluster_file, identity)
     except _RevokedError as error:
         log_event(f"{error}, so it is not restarted")
         return False
@@ -39,19 +39,19 @@ def is_worker_needed(cluster_file: Path, index: int) -> bool:
 
 
 class CoordinatorLink:
-    """Waits for the run's end on a background thread. `indices` are the host's workers.
+    """Waits for the run's end on a background thread. `identities` are the host's certificates.
 
     The operator may stop the servers right after the final round or a failure, before any script here has seen it.
     """
 
-    def __init__(self, config: Config, indices: Sequence[int]) -> None:
+    def __init__(self, config: Config, identities: Sequence[Identity]) -> None:
         self.is_run_finished = False
         self.is_final_round_given_up = False
         """Whether `pullpush resume` has given up a final round, which a script may have verified."""
         self.failure: str | None = None
         """The cause of the run's failure, until a leader announces the run without one."""
         self._final_generation = 0
-        self._indices = indices
+        self.identities = identities
         self._thread = LoopThread()
         try:
             self._thread.run(self._connect(config))
@@ -71,18 +71,18 @@ class CoordinatorLink:
     def check_failure(self) -> None:
         """Raises RunFailedError if the run has failed, and no leader says that it has resumed."""
         with contextlib.suppress(_RevokedError):
-            if (failure := self.failure) and not _read_head_as_any_worker(self._transport.config.path, self._indices):
+            if (failure := self.failure) and not _read_head_as_any_worker(self._transport.config.path, self.identities):
                 raise RunFailedError(f"the run failed: {failure}")
 
     def confirm_final_round(self) -> bool:
         """Returns whether a leader says that the run has finished. Raises RunFailedError if it has failed."""
         head = None
         with contextlib.suppress(_RevokedError):
-            head = _read_head_as_any_worker(self._transport.config.path, self._indices)
+            head = _read_head_as_any_worker(self._transport.config.path, self.identities)
         return self.is_run_finished or (head is not None and head.is_final)
 
     async def _connect(self, config: Config) -> None:
-        self._transport = Transport(config, Identity("worker", str(self._indices[0])))
+        self._transport = Transport(config, self.identities[0])
         start_task(self._transport.follow_config())
         start_task(self._refresh_failure())
         start_task(maintain_tasks(self._list_coordinators, self._wait_for_final_round))
@@ -137,9 +137,9 @@ class CoordinatorLink:
 class OverdueMonitor:
     """Detects a run that is stalled after `run.finish_by`. A clock that is ahead cannot stop a run that commits."""
 
-    def __init__(self, cluster_file: Path, indices: Sequence[int]) -> None:
+    def __init__(self, cluster_file: Path, identities: Sequence[Identity]) -> None:
         self._cluster_file = cluster_file
-        self._indices = indices
+        self.identities = identities
         self._checked_at = time.monotonic()
         self._unanswered_count = 0
         self._has_previous_head = False
@@ -159,7 +159,7 @@ class OverdueMonitor:
             if finish_by is None or datetime.now(UTC) < finish_by:
                 self._has_previous_head = False
                 return
-            head = _read_head_as_any_worker(self._cluster_file, self._indices)
+            head = _read_head_as_any_worker(self._cluster_file, self.identities)
             if self._has_previous_head and head == self._previous_head:
                 prefix = f"run.finish_by = {finish_by.isoformat()} has passed, and"
                 if head is None:
@@ -178,7 +178,7 @@ class OverdueMonitor:
         """Returns whether no leader has answered two checks, OVERDUE_INTERVAL_SECONDS apart."""
         if self._begin_check():
             with contextlib.suppress(_RevokedError):
-                head = _read_head_as_any_worker(self._cluster_file, self._indices)
+                head = _read_head_as_any_worker(self._cluster_file, self.identities)
                 self._unanswered_count = 0 if head else self._unanswered_count + 1
         return self._unanswered_count >= 2
 
@@ -190,17 +190,17 @@ class OverdueMonitor:
         return is_due
 
 
-def _read_head_as_any_worker(cluster_file: Path, indices: Sequence[int]) -> Commit | None:
-    for index in indices[:-1]:
+def _read_head_as_any_worker(cluster_file: Path, identities: Sequence[Identity]) -> Commit | None:
+    for identity in identities[:-1]:
         with contextlib.suppress(_RevokedError):
-            return _read_head(cluster_file, index)
-    return _read_head(cluster_file, indices[-1])
+            return _read_head(cluster_file, identity)
+    return _read_head(cluster_file, identities[-1])
 
 
-def _read_head(cluster_file: Path, index: int) -> Commit | None:
-    """Returns None if no leader answers. It does not subscribe, which would compete with a running worker `index`."""
+def _read_head(cluster_file: Path, identity: Identity) -> Commit | None:
+    """Returns None if no leader answers. It does not subscribe, which would compete with a running worker."""
     try:
-        announcement = asyncio.run(_read_announcement(Config.load(cluster_file), index))
+        announcement = asyncio.run(_read_announcement(Config.load(cluster_file), identity))
     except RefusedError as error:
         if error.reason == "revoked":
             raise _RevokedError(error.detail) from None
@@ -212,8 +212,8 @@ def _read_head(cluster_file: Path, index: int) -> Commit | None:
     return announcement.head
 
 
-async def _read_announcement(config: Config, index: int) -> Announcement:
-    transport = Transport(config, Identity("worker", str(index)))
+async def _read_announcement(config: Config, identity: Identity) -> Announcement:
+    transport = Transport(config, identity)
     try:
         return await call_leader(transport, routes.ANNOUNCEMENT, None)
     finally:

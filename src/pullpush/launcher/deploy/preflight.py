@@ -20,7 +20,7 @@ from pullpush.client import Client
 from pullpush.config import Config, Role, ServerSpec
 from pullpush.errors import ConfigError, PullPushError, UnavailableError
 from pullpush.inspection.server_health import ServerHealth, probe_servers
-from pullpush.launcher.deploy.bundles import get_admitted_indices, load_certificate
+from pullpush.launcher.deploy.bundles import list_host_identities, load_certificate
 from pullpush.launcher.deploy.member_check import find_member_problems
 from pullpush.launcher.initial_model import check_initial_model
 from pullpush.protocol import routes
@@ -74,7 +74,7 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
             time.sleep(1)
         head = max(heads, key=lambda record: record.round, default=None)
         now = datetime.now(UTC)
-        revoked = client.get_revoked_workers().union(head.revoked if head else ())
+        revoked = client.get_revoked_workers().union(head.excluded_workers if head else ())
         findings = check_placement(config, revoked, head.membership if head else None)
         findings += check_certificates(config, now)
         findings += [Finding("error", "placement", problem) for problem in member_problems]
@@ -162,7 +162,7 @@ def check_placement(
         for host in (host for host, count in hosts.items() if needs_both_hosts or 2 * count >= hosts.total()):
             message = f"host {host} has {hosts[host]} of {hosts.total()} {role} servers, so losing it stops the run"
             findings.append(Finding("warning", "placement", message))
-    for host in sorted(get_admitted_indices(config).keys() & {server.host for server in config.servers.values()}):
+    for host in sorted(list_host_identities(config).keys() & {server.host for server in config.servers.values()}):
         message = f"host {host} has both roles; its workers can read its servers' keys unless they run as another user"
         findings.append(Finding("warning", "placement", message))
     return findings or [Finding("ok", "placement", f"the run survives the loss of any one of {len(sites)} sites")]

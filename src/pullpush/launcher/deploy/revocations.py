@@ -1,94 +1,139 @@
-"""Finds the workers that an earlier run revoked, so that a run made from its cluster file does not admit them."""
+"""Finds the hosts that a run has revoked, so that a run made from its cluster file does not admit them.
+
+Releases up to 0.2.3 revoked indices. Their hosts come from stored facts, or else from the operator.
+"""
 
 import contextlib
+from collections import defaultdict
+from collections.abc import Collection
 
 import msgspec
-from msgspec.structs import replace
 
 from pullpush.client import Client
-from pullpush.config import Config, is_first_release_file
-from pullpush.errors import ConfigError, PullPushError, RefusedError
-from pullpush.inspection.summary import SUMMARY_FILE_NAME, get_file_revision
-from pullpush.storage.store import Store
-from pullpush.transport.credentials import read_revocations
-
-_REMEDY = (
-    "start its servers with this release, use its archive's cluster file, or set run.revoked_workers in this file "
-    "([] for none)"
+from pullpush.config import Config, get_worker_name, is_first_release_file
+from pullpush.errors import ConfigError, PullPushError
+from pullpush.files import write_durably
+from pullpush.inspection.summary import SUMMARY_FILE_NAME
+from pullpush.protocol.roster import Revocation, Roster, select_hosts
+from pullpush.revocation_files import (
+    EARLIER_VERSION_PATTERNS,
+    read_revocations,
+    record_revocations,
 )
+from pullpush.storage.store import Store
+
+_INDEX_HOSTS_FILE_NAME = "revoked-index-hosts.json"
 
 
 class _Summary(msgspec.Struct):
-    workers: int = 0
-    first_revision: int = 0
     revoked: tuple[int, ...] | None = None
     """Release 0.1.0 wrote neither this key nor revocation files."""
+    revoked_hosts: tuple[str, ...] | None = None
+    """Releases up to 0.2.3 did not write it."""
 
 
-def find_revoked_workers(config: Config) -> set[int]:
-    """Combines every source, because the servers are usually stopped and `revoke` may have run on another machine."""
-    revoked = set(config.revoked_workers) | read_revocations(config)
-    is_first_release_run = is_first_release_file(config.path) and config.credentials_directory.is_dir()
-    is_known = config.run.revoked_workers is not None or not is_first_release_run
-    with contextlib.suppress(FileNotFoundError, ValueError):
-        summary = msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
-        revoked.update(summary.revoked or ())
-        is_known = summary.revoked is not None or config.run.revoked_workers is not None
-    if Store(config.path.parent).rounds_directory.is_dir():
-        with Client(config.path.parent) as client:
-            # An incomplete archive raises IntegrityError, since its missing rounds may hold revocations.
-            return revoked.union(client.get_head().revoked, client.get_revoked_workers())
-    if config.run.revoked_workers is None and (refusal := _find_version_refusal(config)):
-        raise ConfigError(f"{config.path}: this run's revoked workers cannot be read, since {refusal}; {_REMEDY}")
-    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
-        revoked.update(client.get_revoked_workers())
-        revoked.update(client.find_last_committed()[0].revoked)
-        is_known = True
-        revoked.update(client.get_status().revoked)
+def find_revoked_hosts(config: Config) -> set[str]:
+    """Returns the revoked hosts of the run beside `config`. Raises ConfigError if they are uncertain."""
+    revocations, roster, is_known = _read_all_sources(config)
     if not is_known:
         raise ConfigError(
             f"{config.path}: release 0.1.0 stored this run's revoked workers only on its servers, which do not answer; "
-            f"{_REMEDY}"
+            "start its servers with this release, use its archive's cluster file, or set run.revoked_workers in this "
+            "file ([] for none)"
         )
-    return revoked
+    named_hosts = select_hosts(revocations)
+    indices = sorted(index for index in revocations if isinstance(index, int))
+    stored_hosts = _find_stored_hosts(config, indices, roster)
+    hosts = set(named_hosts)
+    for index in indices:
+        candidates = stored_hosts[index].union(config.worker_hosts[index : index + 1])
+        is_stated = index in config.revoked_workers or candidates == {get_worker_name(index)}
+        if len(candidates) == 1 and (stored_hosts[index] or is_stated):
+            hosts |= candidates
+        elif named_hosts.isdisjoint(stored_hosts[index] or candidates) and not candidates & config.revoked_hosts:
+            if stored_hosts[index]:
+                problem = f"which was on {' or on '.join(sorted(candidates))}. Find out which of them it meant"
+            else:
+                problem = "and did not store its host. Undo any edit of [[workers]] since that run"
+            entry = f'`[[revoked]]` and `host = "{min(stored_hosts[index] or candidates, default="HOST")}"`'
+            raise ConfigError(
+                f"{config.path}: an earlier release revoked worker {index}, {problem}. Then name the host that had "
+                f"that index, by appending two lines such as {entry} to this file"
+            )
+    return hosts
 
 
-def find_run_revocations(config: Config) -> frozenset[int]:
-    """Returns the readable revocations that the run has stored, whatever `run.revoked_workers` is now."""
-    document = replace(config.document, run=replace(config.run, revoked_workers=()))
-    return frozenset(find_revoked_workers(Config(document, config.path)))
+def update_revocation_records(config: Config) -> Config:
+    """Returns the cluster file with every revoked host of its run. Call it before the bundles are replaced.
+
+    Stores the hosts of revoked indices, which only the earlier release's bundles may show. Raises ConfigError if an
+    index in `run.revoked_workers` had another host.
+    """
+    revocations, roster, _ = _read_all_sources(config)
+    indices = [index for index in revocations if isinstance(index, int)]
+    stored_hosts = _find_stored_hosts(config, indices, roster)
+    for index in sorted(config.revoked_workers):
+        stored_hosts[index] = stored_hosts[index] or {config.worker_hosts[index]}
+        if (host := config.worker_hosts[index]) not in stored_hosts[index]:
+            raise ConfigError(
+                f"{config.path}: worker {index} of run.revoked_workers was on host {min(stored_hosts[index])}, and is "
+                f"on host {host} now; set that key to [], and append a `[[revoked]]` entry with the `host` of each "
+                "revoked machine"
+            )
+    for index in indices if roster is None else ():  # A run takes its first roster from this file.
+        listed_hosts = stored_hosts[index].intersection(config.worker_hosts)
+        if listed_hosts and listed_hosts.isdisjoint(config.worker_hosts[index : index + 1]):
+            raise ConfigError(
+                f"{config.path}: the run has revoked worker {index} on host {min(listed_hosts)}, which has other "
+                "indices now; a worker index never shifts, so undo that edit of [[workers]]"
+            )
+    path = config.credentials_directory / _INDEX_HOSTS_FILE_NAME
+    if indices or path.exists():
+        write_durably(path, [msgspec.json.encode({index: sorted(stored_hosts[index]) for index in indices})], 0o600)
+    record_revocations(config, select_hosts(revocations) - config.revoked_hosts)
+    return Config.load(config.path)
 
 
-def find_run_worker_count(config: Config) -> int:
-    """Returns the worker count of the archive or summary beside the cluster file, or of the servers; 0 if unknown."""
-    store = Store(config.path.parent)
-    if store.rounds_directory.is_dir() and (head := store.find_record(store.find_last_round())) and head.membership:
-        return sum(count for _, count in head.membership.site_runs)
+def _read_all_sources(config: Config) -> tuple[set[Revocation], Roster | None, bool]:
+    """Returns the revocations, the run's roster if it is readable, and whether the revocations are all known."""
+    revocations: set[Revocation] = {*read_revocations(config), *config.revoked_workers, *config.revoked_hosts}
+    is_stated = config.run.revoked_workers is not None
+    is_known = is_stated or not (is_first_release_file(config.path) and config.credentials_directory.is_dir())
     with contextlib.suppress(FileNotFoundError, ValueError):
-        return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).workers
-    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
-        if membership := client.find_last_committed()[0].membership:
-            return membership.worker_count
-    return 0
+        summary = msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
+        revocations.update(summary.revoked or () if summary.revoked_hosts is None else (), summary.revoked_hosts or ())
+        is_known = is_stated or summary.revoked is not None
+    roster = None
+    is_archive = Store(config.path.parent).rounds_directory.is_dir()
+    # An incomplete archive raises IntegrityError, since its missing rounds may hold revocations.
+    ignored_errors = () if is_archive else (PullPushError,)
+    with (
+        contextlib.suppress(*ignored_errors),
+        Client(config.path.parent) if is_archive else Client(config.path, timeout_seconds=0) as client,
+    ):
+        revocations.update(client.get_revocations())
+        membership = client.find_last_committed()[0].membership
+        roster = membership.roster if membership else None
+        is_known = True
+    return revocations, roster, is_known
 
 
-def find_first_revision(config: Config) -> int:
-    """Returns the `run.revision` with which the run started, from its archive, summary or servers; 0 if unknown."""
-    if record := Store(config.path.parent).find_record(0):
-        return get_file_revision(record)
+def _find_stored_hosts(config: Config, indices: Collection[int], roster: Roster | None) -> dict[int, set[str]]:
+    """Returns the hosts that have had each of `indices`, according to the files of the run."""
+    hosts = defaultdict[int, set[str]](set)
+    recorded_hosts = {}
     with contextlib.suppress(FileNotFoundError, ValueError):
-        return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary).first_revision
-    with contextlib.suppress(PullPushError), Client(config.path, timeout_seconds=0) as client:
-        return get_file_revision(client.get_records(0, 0)[0])
-    return 0
-
-
-def _find_version_refusal(config: Config) -> str | None:
-    """Returns the reply of servers that still run an earlier release."""
-    try:
-        with Client(config.path, timeout_seconds=0) as client:
-            client.get_status()
-    except PullPushError as error:
-        if isinstance(error, RefusedError) and error.reason == "version":
-            return error.detail
-    return None
+        content = (config.credentials_directory / _INDEX_HOSTS_FILE_NAME).read_bytes()
+        recorded_hosts = msgspec.json.decode(content, type=dict[int, list[str]])
+    host_lists = [list(roster.first_hosts)] if roster else []
+    for parent in (config.credentials_directory, config.path.parent):
+        for path in (path for pattern in EARLIER_VERSION_PATTERNS for path in parent.glob(pattern)):
+            with contextlib.suppress(ConfigError):  # A damaged copy is no fact.
+                host_lists.append(Config.load(path).worker_hosts)
+    for index in indices:
+        hosts[index].update(host for listed in host_lists for host in listed[index : index + 1])
+        hosts[index].update(recorded_hosts.get(index, ()))
+        if config.worker_hosts[index : index + 1] != [get_worker_name(index)]:
+            key_paths = config.path.parent.glob(f"*bundles/*/credentials/worker-{index}.pem")
+            hosts[index].update(path.parents[1].name for path in key_paths)
+    return hosts

@@ -1,50 +1,85 @@
 """What `pullpush workers` does about its scripts, given their status and the leader's answers."""
 
 import time
-from collections.abc import Mapping
 
 from pullpush.errors import OverdueError, PostProcessingError, UnavailableError, WorkerConfigError
+from pullpush.launcher.deploy.host_workers import HostWorkers
 from pullpush.launcher.deploy.leader_probe import CoordinatorLink, OverdueMonitor, is_worker_needed
-from pullpush.launcher.processes import ManagedProcess
+from pullpush.launcher.host_reporter import HostReporter
+from pullpush.launcher.processes import ManagedProcess, stop_processes
 from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
+from pullpush.launcher.supervisor import Supervisor
 from pullpush.logs import log_event
+from pullpush.transport.credentials import find_worker_identity
 from pullpush.worker_status import HEARTBEAT_SECONDS
 
 
 class WorkerWatch:
-    """The callbacks of one host's Supervisor. `processes` are that host's, by worker index."""
+    """Runs one host's scripts: those that its cluster file lists, and those that the leader assigns to it."""
 
-    def __init__(self, processes: Mapping[int, ManagedProcess], link: CoordinatorLink, policy: ScriptPolicy) -> None:
-        self._processes = processes
+    def __init__(
+        self, workers: HostWorkers, link: CoordinatorLink, reporter: HostReporter, policy: ScriptPolicy
+    ) -> None:
+        self._workers = workers
+        self._processes = workers.processes
         self._link = link
-        self._scripts = ScriptMonitor(list(processes.values()), policy, log_event)
-        self._overdue_monitor = OverdueMonitor(link.config.path, list(processes))
+        self._reporter = reporter
+        self._scripts = ScriptMonitor(list(self._processes.values()), policy, log_event)
+        self._overdue_monitor = OverdueMonitor(link.config.path, link.identities)
         self._config_errors: list[WorkerConfigError] = []
         self._polled_at = time.monotonic()
+        self._supervisor = Supervisor(
+            self._processes.values(),
+            log_event,
+            should_restart=self.should_restart,
+            has_progressed=lambda name: self._processes[self._workers.get_index(name)].has_contributed(),
+        )
+
+    def run(self) -> None:
+        """Returns once every script has exited without an error, and this host can get no further index."""
+        try:
+            for process in self._processes.values():
+                process.start()
+                log_event(f"started {process.name}", "info", pid=process.pid)
+            if not self._processes:
+                log_event("waiting as a spare", "info")
+            self._supervisor.run(on_poll=self.poll, is_waiting=self._is_waiting)
+        finally:
+            log_event("stopping", "info")
+            stop_processes(self._processes.values())
+        self.check_outcome()
 
     def should_restart(self, name: str) -> bool:
         """Returns whether the run needs a script that has failed. Raises RunFailedError if the run has failed."""
-        [(index, process)] = [item for item in self._processes.items() if item[1].name == name]
-        if (status := process.read_status()) and status.has_final_model and self._is_run_finished():
+        index = self._workers.get_index(name)
+        if (status := self._processes[index].read_status()) and status.has_final_model and self._is_run_finished():
             return False
         try:
-            process.check_config_error()
+            self._processes[index].check_config_error()
         except WorkerConfigError as error:
             log_event(f"{error}; it is not restarted", "error")
             self._config_errors.append(error)
             return False
         self._link.check_failure()
-        return not self._is_run_finished() and is_worker_needed(self._link.config.path, index)
+        identity = find_worker_identity(self._link.config, index, self._workers.hosts[index])
+        if self._is_run_finished():
+            return False
+        is_needed = is_worker_needed(self._link.config.path, identity)
+        self._reporter.refresh()  # If a spare has taken the index, this host waits in case that one fails.
+        return is_needed and not self._is_unassigned(index)
 
     def poll(self) -> None:
         """Ends the scripts that hang or can no longer finish. Raises an error once the launcher must give up."""
         if time.monotonic() < self._polled_at + HEARTBEAT_SECONDS:  # A host may have a thousand status files.
             return
         self._polled_at = time.monotonic()
-        is_run_finished = self._is_run_finished()
+        if not (is_run_finished := self._is_run_finished()):
+            self._follow_assignment()
         self._scripts.kill_hung_scripts(self._link.config.run.pause_seconds, is_run_finished=is_run_finished)
         if is_run_finished:
             self._end_stragglers()
+        elif self._link.failure and self._supervisor.is_finished:
+            self._link.check_failure()
         elif self._link.failure and self._list_waiting_scripts():
             if self._overdue_monitor.is_leader_gone():
                 self._link.check_failure()
@@ -64,6 +99,32 @@ class WorkerWatch:
             is_run_finished = self._link.confirm_final_round()
         if error := self._scripts.find_exit_error(is_run_finished=is_run_finished):
             raise error
+
+    def _follow_assignment(self) -> None:
+        stopped_names = self._supervisor.get_finished_names().union(self._supervisor.get_crash_loops())
+        self._reporter.stopped_indices = [self._workers.get_index(name) for name in stopped_names]
+        new_hosts = self._reporter.take_new_workers()
+        for index, process in self._processes.items():
+            if index not in self._reporter.hosts and self._is_unassigned(index):
+                if process.is_running:
+                    log_event(f"the run does not admit {process.name} on this host; ending it")
+                    self._scripts.end_scripts([process])
+                self._workers.release_rank(index)
+        for index, host in new_hosts.items():
+            assert self._reporter.assignment is not None
+            process = self._workers.replace_process(index, host, self._reporter.assignment.worker_count)
+            self._scripts.add_process(process)
+            self._supervisor.add_process(process)
+            log_event(f"started {process.name}, which the leader has assigned to this host", "info")
+
+    def _is_unassigned(self, index: int) -> bool:
+        """Returns False for an index that the run has yet to add, and until the leader has answered."""
+        assignment = self._reporter.assignment
+        is_reported = assignment is not None and index < assignment.worker_count
+        return is_reported and index not in self._reporter.list_assigned_indices()
+
+    def _is_waiting(self) -> bool:
+        return not self._is_run_finished() and self._reporter.is_waiting()
 
     def _is_run_finished(self) -> bool:
         has_final_model = any(status and status.has_final_model for status in self._scripts.read_statuses().values())

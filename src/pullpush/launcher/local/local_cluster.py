@@ -12,7 +12,16 @@ from typing import Self
 from msgspec.structs import replace
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.config import CLUSTER_FILE_NAME, ClusterFile, Config, GateSettings, RunSettings, ServerSpec, WorkerGroup
+from pullpush.config import (
+    CLUSTER_FILE_NAME,
+    ClusterFile,
+    Config,
+    GateSettings,
+    RunSettings,
+    ServerSpec,
+    SpareSpec,
+    WorkerGroup,
+)
 from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.file_versions import append_version, write_file_versions
 from pullpush.inspection.server_health import probe_servers
@@ -47,6 +56,11 @@ def plan_worker_groups(
         )
         for site, first, end in zip(SITE_NAMES, bounds, bounds[1:], strict=False)
     )
+
+
+def plan_spares(spare_count: int) -> tuple[SpareSpec, ...]:
+    """Returns spares for one worker each. They are on this machine, so they can read the shards of every site."""
+    return tuple(SpareSpec(host=f"spare-{number}") for number in range(spare_count))
 
 
 def list_replica_stores(config: Config) -> list[Store]:
@@ -105,6 +119,7 @@ class LocalCluster:
         aggregators_per_site: int = 1,
         shard_sizes: Sequence[float] | None = None,
         sketch_seed: int | None = None,
+        spare_count: int = 0,
     ) -> Self:
         """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
         ports = PortReservations()
@@ -117,6 +132,7 @@ class LocalCluster:
             gate=gate or GateSettings(),
             servers=servers,
             workers=workers,
+            spares=plan_spares(spare_count),
         )
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
         create_credentials(cluster.config, sketch_seed)

@@ -18,7 +18,8 @@ from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
-from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.local.local_cluster import LocalCluster, plan_spares
+from pullpush.transport.certificate_authority import create_credentials
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -43,6 +44,7 @@ class LocalOptions:
     pause_seconds: float | None = None
     gate: dict[str, Any] = field(default_factory=dict)
     """The keys of the `[gate]` table that the command sets."""
+    spare_count: int = 0
 
     def __post_init__(self) -> None:
         try:
@@ -95,6 +97,7 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
         gate=GateSettings(**options.gate),
         use_etcd=bool(shutil.which("etcd")) if options.use_etcd is None else options.use_etcd,
         shard_sizes=shard_sizes,
+        spare_count=options.spare_count,
     )
 
 
@@ -108,8 +111,10 @@ def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -
     if options.pause_seconds is not None:
         run = replace(run, pause_seconds=options.pause_seconds)
     gate = replace(config.document.gate, **options.gate)
-    if (run, gate) != (config.run, config.document.gate):
-        config = Config(replace(config.document, run=run, gate=gate), config.path)
+    spares = (*config.document.spares, *plan_spares(options.spare_count)[len(config.document.spares) :])
+    if (document := replace(config.document, run=run, gate=gate, spares=spares)) != config.document:
+        config = Config(document, config.path)
+        create_credentials(config)
         record_cluster_file(config)
         config.document.save(config.path)
     return config

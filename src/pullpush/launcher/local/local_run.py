@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config
-from pullpush.errors import ConfigError, CrashLoopError, PullPushError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, PullPushError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
@@ -25,13 +25,13 @@ from pullpush.launcher.local.local_cluster import (
     list_replica_stores,
 )
 from pullpush.launcher.local.local_options import LocalOptions, create_cluster, update_config
+from pullpush.launcher.local.local_workers import LocalWorkers, ProcessFactory
 from pullpush.launcher.local.resumption import check_resumption
 from pullpush.launcher.local.retry import clear_stored_failure
 from pullpush.launcher.locks import hold_lock
-from pullpush.launcher.processes import ManagedProcess, stop_processes
-from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
+from pullpush.launcher.processes import ManagedProcess
+from pullpush.launcher.script_monitor import ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
-from pullpush.launcher.topology import get_worker_name
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets, find_newest_record
 from pullpush.storage.data_origin import LAUNCH_FILE_NAME
@@ -106,26 +106,26 @@ class LocalRun:
 
     def execute(
         self,
-        workers: Sequence[ManagedProcess],
+        processes: Sequence[ManagedProcess],
+        create_process: ProcessFactory,
         policy: ScriptPolicy,
         extra_summary_fields: dict[str, Any],
         evaluator_command: Sequence[str] = (),
     ) -> RunResult:
         """Runs until the last round or `finish_by`, writes the output files, and waits for the scripts to exit.
 
-        `workers` is one process per worker, or a single one that runs them all.
+        `processes` is one per worker, or a single one that runs them all. `create_process` gives that of a spare.
         """
         if not self._prepare_training():
-            workers = []
+            processes = []
+        workers = LocalWorkers(self.config, processes, create_process, policy, self.cluster.log_directory)
         remove_failure_file(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             clear_stored_failure(self.config)
-            for process in workers:
-                process.attach_status_file(self.cluster.log_directory)
-                process.start()
+            workers.start()
             with EvaluatorProcess(self.config, evaluator_command) as evaluator:
-                return self._supervise(workers, policy, evaluator, extra_summary_fields)
+                return self._supervise(workers, evaluator, extra_summary_fields)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
@@ -136,8 +136,8 @@ class LocalRun:
             print_message(f"Stopping; {advice if is_pending else 'the model is exported'}")
             raise
         finally:
-            stop_processes(workers)
-            if workers:
+            workers.close()
+            if processes:
                 with contextlib.suppress(PullPushError, OSError):  # The monitor may not have seen the last commit.
                     self._record_head(read_newest_majority_record(list_replica_stores(self.config))[0])
 
@@ -162,49 +162,17 @@ class LocalRun:
                 self._save_record(has_trained=True, head_position=head.position)
 
     def _supervise(
-        self,
-        processes: Sequence[ManagedProcess],
-        policy: ScriptPolicy,
-        evaluator: EvaluatorProcess,
-        extra_summary_fields: dict[str, Any],
+        self, workers: LocalWorkers, evaluator: EvaluatorProcess, extra_summary_fields: dict[str, Any]
     ) -> RunResult:
-        processes_by_name = {process.name: process for process in processes}
-        scripts = ScriptMonitor(processes, policy, print_message)
-        empty_shard_names: set[str] = set()
-
-        def check_config_error(name: str) -> None:
-            """An empty shard stops only its worker, while the others reach the quorum."""
-            process = processes_by_name[name]
-            if not (status := process.read_status()) or status.has_final_model:
-                return  # A failure after the final model must not prevent the export.
-            if process.read_config_error() and status.is_shard_empty:
-                empty_shard_names.add(name)
-                if len(processes) - len(empty_shard_names) >= self.config.quorum:
-                    return
-            process.check_config_error()
-
-        def should_restart(name: str) -> bool:
-            status = processes_by_name[name].read_status()
-            is_excluded = name in empty_shard_names.union(map(get_worker_name, monitor.revoked))
-            return not (is_excluded or (status and status.has_final_model))
-
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
-        workers = Supervisor(
-            processes,
-            print_message,
-            stable_seconds=math.inf,
-            should_restart=should_restart,
-            on_failure=check_config_error,
-        )
 
         def wait_for_workers(timeout_seconds: float) -> None:
             deadline = time.monotonic() + timeout_seconds
-            while not workers.is_finished and time.monotonic() < deadline:
+            while not workers.supervisor.is_finished and time.monotonic() < deadline:
                 monitor.poll()
                 servers.poll()
-                scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=True)
-                workers.poll(restart=False)
+                workers.poll(self.config, is_run_finished=True)
 
         def poll_evaluator() -> bool | None:
             servers.poll()
@@ -214,17 +182,16 @@ class LocalRun:
             while not monitor.is_final and not monitor.is_overdue:
                 if monitor.poll():
                     servers.reset_failure_counts()
-                    workers.reset_failure_counts()
+                    workers.supervisor.reset_failure_counts()
                 if monitor.head:
                     self._record_head(monitor.head)
                 self.config = monitor.config  # The newest valid version; the file may hold an invalid edit.
                 servers.poll()
-                scripts.kill_hung_scripts(self.config.run.pause_seconds, is_run_finished=False)
-                workers.poll()
+                workers.poll(self.config, is_run_finished=False)
                 evaluator.poll()
                 self._check_servers(servers, monitor.head)
-                if processes and not monitor.is_final:
-                    self._check_workers(workers, len(processes))
+                if not monitor.is_final:
+                    workers.check_quorum()
             if monitor.is_final:
                 wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
             with Client(self.config) as client:
@@ -241,10 +208,10 @@ class LocalRun:
             self._save_record(is_export_pending=False, is_export_final=summary["is_final"])
             if not monitor.is_final:
                 return RunResult(summary, None)
-            if not workers.is_finished:
+            if not workers.supervisor.is_finished:
                 print_message("The model is exported; waiting for the scripts to exit")
             wait_for_workers(math.inf)
-        return RunResult(summary, scripts.find_exit_error(is_run_finished=True))
+        return RunResult(summary, workers.scripts.find_exit_error(is_run_finished=True))
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""
@@ -260,21 +227,6 @@ class LocalRun:
                 has_enough = len(names - crash_loops.keys()) >= started.get_required_count(role)
             if not has_enough:
                 raise create_crash_loop_error([crash_loops[name] for name in sorted(names & crash_loops.keys())])
-
-    def _check_workers(self, workers: Supervisor, process_count: int) -> None:
-        crash_loops = workers.get_crash_loops()
-        finished = workers.get_finished_names()
-        healthy_fraction = 1 - (len(crash_loops) + len(finished)) / process_count  # One process may run all workers.
-        if round(healthy_fraction * self.config.worker_count) >= self.config.quorum:
-            return
-        if crash_loops:
-            raise create_crash_loop_error(list(crash_loops.values()))
-        with Client(self.config) as client:
-            if not client.get_head().commit.is_final:  # workers can learn of the last commit before the monitor
-                raise CrashLoopError(
-                    f"{len(finished)} of {process_count} workers exited before the run ended, so the quorum of "
-                    f"{self.config.quorum} cannot be reached; the script must loop until `iterate` ends"
-                )
 
 
 def _find_failure(config: Config, record: LaunchRecord) -> tuple[str, int] | None:

@@ -6,8 +6,9 @@ from pullpush.config import Config
 from pullpush.launcher.initial_model import write_initial_model
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun, RunResult
+from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.script_monitor import ScriptPolicy
-from pullpush.launcher.topology import create_worker_processes
+from pullpush.launcher.topology import create_worker_process
 
 
 def run_script(
@@ -25,7 +26,12 @@ def run_script(
         write_initial_model(config, command, options.warm_start, environment)
 
     with LocalRun.open(options, write_model, compare_model=not resume) as run:
-        processes = create_worker_processes(run.config, range(options.worker_count), command, run.cluster.log_directory)
-        for process in processes:
+        indices = range(options.worker_count)
+
+        def create_process(index: int, host: str) -> ManagedProcess:
+            process = create_worker_process(run.config, index, indices, command, run.cluster.log_directory, host)
             process.environment |= environment
-        return run.execute(processes, policy, {}, evaluator_command)
+            return process
+
+        processes = [create_process(index, run.config.worker_hosts[index]) for index in indices]
+        return run.execute(processes, create_process, policy, {}, evaluator_command)

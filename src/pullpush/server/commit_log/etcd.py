@@ -14,6 +14,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import find_newest_record
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.etcd_keys import (
     FAILURE_KEY,
     HEAD_ID_KEY,
@@ -233,14 +234,16 @@ class EtcdLog(CommitLog):
             return True
         return any(entry["value"] == head_id for entry in reply["responses"][0]["response_range"].get("kvs", []))
 
-    async def read_revoked(self) -> set[int]:
+    async def read_revoked(self) -> set[Revocation]:
         bounds = {"key": encode_base64(REVOKED_PREFIX), "range_end": encode_base64(REVOKED_PREFIX + "~")}
         entries = (await self._post("kv/range", bounds, _check_revocations)).get("kvs", [])
-        return {int(worker) for entry in entries for worker in b64decode(entry["value"]).split(b",")}
+        words = [word for entry in entries for word in b64decode(entry["value"]).decode().split(",")]
+        return {word[1:] if word.startswith("@") else int(word) for word in words}
 
-    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
-        indices = ",".join(map(str, sorted(workers)))  # One key, since a transaction has at most 128 operations.
-        put = {"request_put": {"key": encode_base64(REVOKED_PREFIX + indices), "value": encode_base64(indices)}}
+    async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
+        # One key, since a transaction has at most 128 operations. A host's name may consist of digits.
+        text = ",".join(sorted(f"@{word}" if isinstance(word, str) else str(word) for word in revocations))
+        put = {"request_put": {"key": encode_base64(REVOKED_PREFIX + text), "value": encode_base64(text)}}
         reply = await self._post("kv/txn", {"compare": self._compare_leader(epoch), "success": [put]})
         if not reply.get("succeeded"):
             raise UnavailableError(f"the commit log refused a revocation from epoch {epoch}")

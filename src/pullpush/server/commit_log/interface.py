@@ -12,6 +12,7 @@ from pullpush.errors import ConfigError, IntegrityError, PullPushError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
+from pullpush.protocol.roster import Revocation
 
 LEASE_SECONDS = 2
 _LEASE_SECONDS_PER_WORKER = 0.025
@@ -113,12 +114,12 @@ class CommitLog(ABC):
         """Sets the head if `epoch` still leads and the head is `expected`. Returns whether the head is now `record`."""
 
     @abstractmethod
-    async def read_revoked(self) -> set[int]:
-        """Returns the revoked workers."""
+    async def read_revoked(self) -> set[Revocation]:
+        """Returns the revocations."""
 
     @abstractmethod
-    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
-        """Revokes all of `workers`, a nonempty set, in one write. Raises UnavailableError unless `epoch` leads."""
+    async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
+        """Stores `revocations`, a nonempty set, in one write. Raises UnavailableError unless `epoch` leads."""
 
     @abstractmethod
     async def read_failure(self) -> RunFailure | None:

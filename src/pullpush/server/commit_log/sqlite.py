@@ -6,6 +6,7 @@ import logging
 import sqlite3
 import threading
 import time
+import zlib
 from collections.abc import Callable, Set
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -16,6 +17,7 @@ from pullpush.errors import IntegrityError, UnavailableError
 from pullpush.files import check_pinned_paths, create_directory
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.interface import (
     LEASE_SECONDS,
     CommitLog,
@@ -67,12 +69,18 @@ def _read_row(connection: sqlite3.Connection) -> tuple[_Row, Record | None]:
     return row, head
 
 
-def _read_revoked(connection: sqlite3.Connection) -> set[int]:
-    """Raises IntegrityError if an index is damaged, since revoking the wrong worker cannot be undone."""
+def _compute_complement(revocation: Revocation) -> int:
+    return ~(zlib.crc32(revocation.encode()) if isinstance(revocation, str) else revocation)
+
+
+def _read_revoked(connection: sqlite3.Connection) -> set[Revocation]:
+    """Raises IntegrityError if a row is damaged, since revoking the wrong host cannot be undone."""
     rows = connection.execute("SELECT worker, complement FROM revocations").fetchall()
-    if not all(isinstance(worker, int) and complement == ~worker for worker, complement in rows):
-        raise IntegrityError("a revoked worker's index differs from its complement")
-    return {worker for worker, _ in rows}
+    revocations = [value.decode(errors="replace") if isinstance(value, bytes) else value for value, _ in rows]
+    for revocation, (_, complement) in zip(revocations, rows, strict=True):
+        if not isinstance(revocation, int | str) or complement != _compute_complement(revocation):
+            raise IntegrityError("a revocation differs from its complement")
+    return set(revocations)
 
 
 class SqliteLog(CommitLog):
@@ -173,14 +181,18 @@ class SqliteLog(CommitLog):
         )
         return is_swapped
 
-    async def read_revoked(self) -> set[int]:
+    async def read_revoked(self) -> set[Revocation]:
         return await self._run_query(_read_revoked)
 
-    async def add_revoked(self, epoch: int, workers: Set[int]) -> None:
-        rows = ", ".join(["(?)"] * len(workers))
+    async def add_revoked(self, epoch: int, revocations: Set[Revocation]) -> None:
+        # A host is a blob, since the column would convert a name that consists of digits to a number.
+        rows = [
+            (value.encode() if isinstance(value, str) else value, _compute_complement(value)) for value in revocations
+        ]
         _, is_stored = await self._execute_statement(
-            f"INSERT INTO revocations SELECT column1, ~column1 FROM (VALUES {rows}), log WHERE epoch = ?",
-            *workers,
+            f"INSERT INTO revocations SELECT column1, column2 FROM (VALUES {', '.join(['(?, ?)'] * len(rows))}), log "
+            "WHERE epoch = ?",
+            *(value for row in rows for value in row),
             epoch,
         )
         if not is_stored:

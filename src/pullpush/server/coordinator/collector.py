@@ -43,6 +43,8 @@ class Collector:
         self._reachability = Reachability()
         self._exclusions = Exclusions()
         self.state: RoundState
+        self.hosts: dict[int, str] = {}
+        """The host of each index that may contribute."""
         self._outvoted_workers: set[int] = set()
         self.open_round()
 
@@ -57,6 +59,7 @@ class Collector:
         self.state = RoundState(
             term.config, term.run.slicing, head.round + 1, head.next_deadline_seconds, head.commit.next_local_steps
         )
+        self.state.set_hosts(self.hosts, time.monotonic())
         self.abandoned_count = 0
         """Of this round's attempts."""
         self.opened_at = time.monotonic()
@@ -125,6 +128,16 @@ class Collector:
         self.announce_to_workers()
         self.changed.notify()
 
+    def update_admission(self) -> None:
+        """Applies a change of the roster or of the revoked indices to the open round, and announces it."""
+        term = self._term
+        self.hosts = {
+            index: host for index, host in enumerate(term.service.roster.hosts) if index not in term.run.revoked
+        }
+        self.state.config = term.config
+        self.state.set_hosts(self.hosts, time.monotonic())
+        self.send_announcement()
+
     def update_placement(self) -> None:
         """Places the slices on the live aggregators, and announces that."""
         term = self._term
@@ -190,7 +203,7 @@ class Collector:
         run = self._term.run
         for receipt in report.receipts:
             # After `pullpush resume`, an aggregator can hold slices of this round number from another history.
-            if receipt.worker not in run.revoked and receipt.header.parent_hash == run.head.commit.model_hash:
+            if receipt.header.parent_hash == run.head.commit.model_hash:
                 self.state.add_receipt(aggregator, receipt, now)
                 if receipt.worker in self.state.contributions:
                     self.fleet.clear_divergence(receipt.worker)

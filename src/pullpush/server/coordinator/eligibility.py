@@ -32,7 +32,9 @@ class Eligibility:
         self._get_view = get_view
         self.watch = PeerWatch(service.transport, service.name)
         self.instance_check = InstanceCheck(service)
-        self._isolation = WorkerIsolation(service, connected, lambda: get_view().revoked)
+        self._isolation = WorkerIsolation(
+            service, connected, lambda: service.roster.find_revoked_indices(get_view().revoked)
+        )
         self.config_error: tuple[ClusterFile, str] | None = None
         """The cluster file with which the last recovery failed, and why."""
         self._yielded_at = -math.inf

@@ -36,7 +36,8 @@ class Fleet:
         self._subscribed = subscribed
         self._get_worker_count = get_worker_count
         self._miss_counts: Counter[int] = Counter()
-        self._absent: set[int] = set()
+        self.missing: set[int] = set()
+        """The workers that were connected, and missed the last MAX_MISS_COUNT rounds."""
         self._divergence_counts: Counter[int] = Counter()
         self._verifications: dict[int, _Verification] = {}
         self._reported = Signal()
@@ -51,7 +52,7 @@ class Fleet:
 
     def get_expected(self, round_number: int, revoked: Set[int]) -> Set[int]:
         """Returns the workers that a round waits for."""
-        return self.connected - revoked - (self._absent if round_number % ABSENT_RETRY_INTERVAL else set())
+        return self.connected - revoked - (self.missing if round_number % ABSENT_RETRY_INTERVAL else set())
 
     def get_diverged(self) -> set[int]:
         """Returns the workers whose training diverged repeatedly in the open round."""
@@ -61,12 +62,18 @@ class Fleet:
         """Forgets the divergences of a worker that has since delivered, even if its slices are lost later."""
         self._divergence_counts.pop(worker, None)
 
+    def forget_worker(self, worker: int) -> None:
+        """Lets an index's new host start without the misses and the divergences of the former one."""
+        self._miss_counts.pop(worker, None)
+        self.missing.discard(worker)
+        self.clear_divergence(worker)
+
     def close_round(
         self, round_number: int, sealed: Set[int], round_seconds: float, sealed_at: float = math.inf
     ) -> None:
         """Counts who missed a committed round, and starts collecting its verifications."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
-        self._absent = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
+        self.missing = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
         self._divergence_counts.clear()
         self._verifications[round_number] = _Verification(sealed, round_seconds, sealed_at)
 

@@ -11,11 +11,12 @@ import msgspec
 
 from pullpush.concurrency import race, start_task
 from pullpush.errors import RunFailedError
-from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import PrepareReply, RunFailure, RunStatus
 from pullpush.protocol.records import Record, RoundTimings
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.roster import sort_revocations
+from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
@@ -23,8 +24,8 @@ from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.failure import store_failure
 from pullpush.server.coordinator.pacing import Pacer
 from pullpush.server.coordinator.preparation import prepare_attempt
-from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import ReplicaWatch
+from pullpush.server.coordinator.roster_keeper import RosterKeeper
 from pullpush.server.coordinator.status import create_status
 from pullpush.server.coordinator.term import Term
 
@@ -43,9 +44,9 @@ class Leader:
         announce_to_workers: Callable[[], None],
     ) -> None:
         self.term = term
-        self._replica_watch = ReplicaWatch(term, view, self._add_revoked)
         self.collector = Collector(term, subscribed, announce_to_workers)
-        term.membership_callbacks.append(self.collector.send_announcement)
+        self.roster_keeper = RosterKeeper(term, self.collector)
+        self._replica_watch = ReplicaWatch(term, view, self.roster_keeper.add_revocations)
         self._failure = failure
         self._is_failure_cleared = asyncio.Event()
         if failure and not failure.is_cleared:
@@ -55,12 +56,10 @@ class Leader:
         self._timing_tasks: set[asyncio.Task[None]] = set()
         self._is_finished = False
         self._newest_swap_round = term.run.head.round
-        self.requested_revocations: set[int] = set()
-        """Includes those whose write is in flight or has failed, since the log may hold them."""
 
     async def run(self) -> None:
         """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
-        await race(self.collector.links.run(), self._run_rounds(), self._replica_watch.run())
+        await race(self.collector.links.run(), self._run_rounds(), self._replica_watch.run(), self.roster_keeper.run())
 
     async def _run_rounds(self) -> None:
         await self.collector.start_placing()
@@ -164,33 +163,15 @@ class Leader:
             is_finished=self._is_finished,
             round_seconds=statistics.median(self._round_seconds) if self._round_seconds else None,
             membership_problem=self._replica_watch.membership_problem,
+            hosts=self.roster_keeper.get_host_states(),
         )
-
-    async def revoke_workers(self, workers: Set[int]) -> None:
-        """Returns once the log and a majority of the replicas hold the revocations. A sealed attempt is unchanged."""
-        term = self.term
-        self.requested_revocations.update(workers)
-        if new_workers := workers - term.run.revoked:
-            await asyncio.shield(start_task(self._store_revocations(new_workers)))  # The caller may disconnect.
-        replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
-        replica_sets = term.get_replica_sets(term.membership)
-        await replicas.call_majority(replica_sets, routes.ADD_REVOKED, lambda _: term.run.revoked)
-
-    async def _store_revocations(self, workers: Set[int]) -> None:
-        await self.term.log.add_revoked(self.term.epoch, workers)
-        self._add_revoked(workers)
-
-    def _add_revoked(self, workers: Set[int]) -> None:
-        if new_workers := frozenset(workers - self.term.run.revoked):
-            self.term.run.revoked |= new_workers
-            for worker in new_workers:
-                self.collector.state.remove_worker(worker)
-            self.collector.send_announcement()
 
     def _create_record(self, attempt: Attempt, reply: PrepareReply, membership: Membership) -> Record:
         run = self.term.run
+        revoked = get_roster(membership).find_revoked_indices(run.revocations)
         return msgspec.structs.replace(
-            attempt.create_record(reply, self.collector.state.refusals, run.revoked),
+            attempt.create_record(reply, self.collector.state.refusals, revoked),
+            revocations=sort_revocations(run.revocations),
             earlier_nonces={
                 worker: nonce for worker, nonce in run.sealed_nonces.items() if worker not in attempt.sealed
             },

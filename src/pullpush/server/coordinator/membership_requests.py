@@ -6,6 +6,8 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
+from msgspec.structs import replace
+
 from pullpush.concurrency import TRANSIENT_ERRORS
 from pullpush.config import CLUSTER_FILE_NAME, LOOPBACK_HOST
 from pullpush.errors import ConfigError, RefusedError, UnavailableError
@@ -83,6 +85,11 @@ class MembershipRequests:
                 await submit(known.versions)
         if not known.versions or is_newest_version(known.versions, config.document):
             return
+        without_revocations = replace(config.document, revoked=known.versions[-1].document.revoked)
+        if is_newest_version(known.versions, without_revocations) and config.revoked_hosts <= set(
+            self._service.roster.revoked_hosts
+        ):
+            return  # `pullpush revoke` has appended its hosts.
         # Only a run on this machine alone needs no new certificates and bundles, and so no `init`.
         is_local = {spec.host for spec in config.servers.values()} == {LOOPBACK_HOST}
         if not (is_local and is_operator_directory(config) and config.path.name == CLUSTER_FILE_NAME):
@@ -159,7 +166,7 @@ class MembershipRequests:
             check_change(membership, changed, term.config, term.voters)
             check_replica_moves(membership, changed, term.voters, view.ready)
             check_leader_is_kept(membership, changed)
-            live_indices = {*leader.collector.fleet.connected, *leader.collector.state.contributions}
+            live_indices = leader.roster_keeper.list_live_indices()
             if problem := find_quorum_problem(membership, changed, term.config.algorithm, live_indices):
                 raise RefusedError("quorum", problem)
             return changed

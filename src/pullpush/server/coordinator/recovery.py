@@ -29,6 +29,7 @@ from pullpush.protocol.records import (
     resolve_fixed_settings,
 )
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.interface import CommitLog, DeposedError, encode_head
 from pullpush.server.coordinator.attempt import compute_config_hash, create_attempt_id
 from pullpush.server.coordinator.commit import commit_record
@@ -53,10 +54,12 @@ class RunState:
     first_commit: Commit
     head: Record
     rule_state: Floats
-    revoked: frozenset[int]
+    revocations: frozenset[Revocation]
     membership: Membership
     """That of the head. Release 0.1.0 stored none, so the first one stands in."""
     resumption: Resumption
+    revoked: frozenset[int] = frozenset()
+    """The indices that no host may use now: those that are drained, or whose host is revoked."""
     recent_commits: list[Commit] = field(default_factory=list)
     """From the newest snapshot to the head."""
     sealed_nonces: dict[int, str] = field(default_factory=dict)
@@ -149,7 +152,7 @@ async def recover_run(
     if head != logged or head != view.find_majority_head():
         await commit_record(config, log, replicas, epoch, logged, head, view.log_id)
     # A replica that lost its disk relies on the log, which may have been reset or rolled back since a revocation.
-    if unlogged_workers := view.revoked.difference(revoked, head.revoked):
+    if unlogged_workers := view.revoked.difference(revoked, head.get_revocations()):
         await log.add_revoked(epoch, unlogged_workers)
     if not is_registered:  # Only now does the log hold every exposed round, as a witness must.
         await log.register_id(epoch, view.log_id)
@@ -165,7 +168,7 @@ async def recover_run(
         first_commit=first.commit,
         head=head,
         rule_state=rule_state,
-        revoked=view.revoked.union(revoked, head.revoked, membership.revoked_workers),
+        revocations=view.revoked.union(revoked, head.get_revocations()),
         membership=head.membership or membership,
         resumption=view.resumption,
     )

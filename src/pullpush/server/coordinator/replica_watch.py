@@ -8,6 +8,7 @@ from pullpush.concurrency import race
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import apply_moves, plan_replica_change
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.term import Term
 
@@ -19,7 +20,7 @@ _logger = logging.getLogger(__name__)
 class ReplicaWatch:
     """`view` is the one from which the term recovered. `add_revoked` gets the revocations that the replicas hold."""
 
-    def __init__(self, term: Term, view: ReplicaView, add_revoked: Callable[[Set[int]], None]) -> None:
+    def __init__(self, term: Term, view: ReplicaView, add_revoked: Callable[[Set[Revocation]], None]) -> None:
         self._term = term
         self._add_revoked = add_revoked
         self.membership_problem: str | None = None

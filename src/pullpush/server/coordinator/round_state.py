@@ -2,7 +2,7 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
 import numpy as np
@@ -86,6 +86,7 @@ class RoundState:
             self._deadline_seconds = min(max(scaled_seconds, deadline_seconds or 0), fixed_seconds)
         self._is_estimating = self._deadline_seconds is None
         self._receipts: dict[int, dict[tuple[int, str], Receipt]] = {}
+        self._hosts: Mapping[int, str] | None = None
         self._resend_until = float("-inf")
         self._rejected: tuple[set[int], int, int] | None = None
         """The sealed workers, the quorum and the contributor count of the last attempt that the rule rejected."""
@@ -133,10 +134,11 @@ class RoundState:
         self.has_changed_discards = True
         return receipt.token
 
-    def remove_worker(self, worker: int) -> None:
-        """Forgets a revoked worker's slices."""
-        self._receipts.pop(worker, None)
-        self.contributions.pop(worker, None)
+    def set_hosts(self, hosts: Mapping[int, str], now: float) -> None:
+        """From now on only the slices that these hosts have uploaded count, and none of any other index."""
+        self._hosts = hosts
+        for worker in self._receipts:
+            self._assemble_contribution(worker, now)
 
     def reject_sealed(self, workers: Set[int], contributor_count: int) -> None:
         """Keeps the round open because the rule gave weight to only `contributor_count` of `workers`."""
@@ -146,7 +148,7 @@ class RoundState:
         """For a round that opened before this leader's term: once the median worker has delivered, it is nearly due."""
         if self.config.run.deadline_seconds or self._deadline_seconds is None or self.deadline_at is None:
             return
-        if len(self.contributions) > self.config.worker_count // 2:
+        if len(self.contributions) > self.config.undrained_count // 2:
             due_at = now + RESEND_SECONDS + (DEADLINE_FACTOR - 1) * self._deadline_seconds
             self.deadline_at = min(self.deadline_at, due_at)
 
@@ -162,7 +164,7 @@ class RoundState:
                 False, f"the filter left {self._rejected[2]} of {quorum} contributions; waiting for more"
             )
         outstanding_count = len(expected - self.contributions.keys())
-        is_starting = self.number == 1 and len(connected | self.contributions.keys()) < self.config.worker_count
+        is_starting = self.number == 1 and len(connected | self.contributions.keys()) < self.config.undrained_count
         if not outstanding_count and not is_starting:
             return SealDecision(True, f"all {count} live workers delivered")
         reason = f"{count} contributions; waiting for {outstanding_count or 'starting'} more workers"
@@ -186,7 +188,7 @@ class RoundState:
             assert self._deadline_seconds is not None
             if self.deadline_at is None and len(connected | self.contributions.keys()) >= self.config.quorum:
                 self.deadline_at = now + self._deadline_seconds
-        elif len(self.contributions) >= min(self.config.quorum, self.config.worker_count // 2 + 1):
+        elif len(self.contributions) >= min(self.config.quorum, self.config.undrained_count // 2 + 1):
             self._deadline_seconds = estimate_deadline([member.header for member in self.contributions.values()])
             due_at = now + (DEADLINE_FACTOR - 1) * self._deadline_seconds + DEADLINE_SLACK_SECONDS
             self.deadline_at = min(self.deadline_at or due_at, due_at)
@@ -214,6 +216,8 @@ class RoundState:
         if any(key not in held for key in keys):
             return
         receipts = [held[key] for key in keys]
+        if self._hosts is not None and any(receipt.host != self._hosts.get(worker) for receipt in receipts):
+            return
         if any(receipt.header != receipts[0].header for receipt in receipts):
             self.refusals[worker] = "inconsistent"
             return

@@ -18,6 +18,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Announcement, JoinReply, RunStateName, RunStatus
 from pullpush.protocol.records import AttemptId, Manifest
 from pullpush.protocol.replica_view import ReplicaView, find_newest_record
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
 from pullpush.server.coordinator.eligibility import Eligibility
@@ -27,12 +28,14 @@ from pullpush.server.coordinator.membership_requests import MembershipRequests
 from pullpush.server.coordinator.recovery import RunState, recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
+from pullpush.server.coordinator.roster_requests import RosterRequests
 from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
 from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
+from pullpush.transport.client import WORKER_HEADER
 from pullpush.transport.service import Call, Service
 
 CAMPAIGN_SECONDS = 0.2
@@ -65,12 +68,12 @@ class Coordinator(Service):
         self._subscriptions = Subscriptions(lambda: self._leader, self.transport.known_servers)
         self._eligibility = Eligibility(self, self._log, self._subscriptions.connected, lambda: self._replica_view)
         self._membership_requests = MembershipRequests(self, self._get_leader, self._confirm_leadership)
+        self._roster_requests = RosterRequests(self, self._get_leader, self._confirm_leadership)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
         self.add_message_route(routes.FINISHED, self._handle_finished)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
-        self.add_message_route(routes.REVOKE, self._handle_revoke)
         self.add_message_route(routes.RETRY, self._handle_retry)
         serve_server_list(self)
 
@@ -216,11 +219,11 @@ class Coordinator(Service):
         return self.get_worker_index(call, self._leader.term.run.revoked if self._leader else ())
 
     async def _handle_subscribe(self, call: Call) -> web.WebSocketResponse:
-        return await self._subscriptions.serve_worker(self._authorize_worker(call), call)
+        return await self._subscriptions.serve_worker(self._authorize_worker(call), self.get_host(call), call)
 
     async def _handle_join(self, call: Call, known: AttemptId | None) -> JoinReply:
+        await self._confirm_leadership()  # A worker exits at a refusal, so no outdated roster may give one.
         self._authorize_worker(call)
-        await self._confirm_leadership()
         leader = self._get_leader()
         if known:
             await self._check_ancestor(leader.term.run, known)
@@ -245,7 +248,13 @@ class Coordinator(Service):
         )
 
     async def _handle_announcement(self, call: Call, _: None) -> Announcement:
-        return self._get_leader().collector.get_announcement(self._authorize_worker(call))
+        """A host's launcher names no index, since a spare has none."""
+        leader = self._get_leader()
+        if call.peer.is_host and WORKER_HEADER not in call.request.headers:
+            if call.peer.name in leader.term.run.revocations:
+                raise RefusedError("revoked", f"the operator revoked host {call.peer.name}")
+            return leader.collector.get_announcement()
+        return leader.collector.get_announcement(self._authorize_worker(call))
 
     async def _handle_finished(self, call: Call, _: None) -> bool:
         """Answers a revoked worker too, since its launcher may have others."""
@@ -262,17 +271,18 @@ class Coordinator(Service):
     async def _read_stored_workers(self) -> tuple[Config, frozenset[int]]:
         """Returns the config with the run's membership, and the revoked workers, from the log and the replicas."""
         logged = None
-        logged_revoked: set[int] = set()
+        logged_revoked: set[Revocation] = set()
         with contextlib.suppress(TimeoutError, *TRANSIENT_ERRORS):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS / 4):
                 logged_revoked = await self._log.read_revoked()
                 logged = await self._log.read_head()
         view = self._replica_view
         head = find_newest_record([view.newest_head, None if view.is_obsolete(logged) else logged])
-        revoked = view.revoked.union(logged_revoked, head.revoked if head else ())
+        revoked = view.revoked.union(logged_revoked, head.get_revocations() if head else ())
         if (membership := view.find_membership(head)) is None:
-            return self.config, revoked.union(self.config.revoked_workers)
-        return membership.apply_to(self.config), revoked.union(membership.revoked_workers)
+            return self.config, self.roster.find_revoked_indices(revoked | self.config.revoked_workers)
+        roster = membership.roster or self.roster
+        return membership.apply_to(self.config), roster.find_revoked_indices(revoked.union(membership.revoked_workers))
 
     async def _read_recovery_status(self) -> RunStatus:
         config, revoked = await self._read_stored_workers()
@@ -296,29 +306,3 @@ class Coordinator(Service):
     async def _handle_retry(self, call: Call, _: None) -> bool:
         await self._confirm_leadership()
         return await asyncio.shield(start_task(self._get_leader().clear_failure()))  # The caller may disconnect.
-
-    async def _handle_revoke(self, call: Call, workers: set[int]) -> bool:
-        leader = self._get_leader()
-        try:
-            self._check_revocation(leader, workers)
-        except RefusedError:
-            await self._confirm_leadership()  # A successor may have more workers or a lower quorum.
-            raise
-        await leader.revoke_workers(workers)
-        if not await self._log.is_leading(leader.term.epoch):
-            raise UnavailableError("a successor leads, and may have read the revoked workers before this revocation")
-        return True
-
-    def _check_revocation(self, leader: Leader, workers: set[int]) -> None:
-        config = self.config
-        if unknown := workers - set(range(config.worker_count)):
-            raise RefusedError(
-                "unknown-worker", f"there is no worker {max(unknown)}; the indices are 0 to {config.worker_count - 1}"
-            )
-        revoked = leader.term.run.revoked | leader.requested_revocations | workers
-        if (remaining_count := config.worker_count - len(revoked)) < config.quorum:
-            raise RefusedError(
-                "quorum",
-                f"{remaining_count} workers would remain, fewer than the quorum of {config.quorum}, and revoking "
-                "cannot be undone; first lower run.quorum or add workers",
-            )

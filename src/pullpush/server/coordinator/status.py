@@ -3,7 +3,7 @@
 import time
 from collections import Counter
 
-from pullpush.protocol.messages import RunStateName, RunStatus
+from pullpush.protocol.messages import HostStates, RunStateName, RunStatus
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.term import Term
 
@@ -12,12 +12,19 @@ PAUSE_SECONDS = 3.0
 
 
 def create_status(
-    term: Term, collector: Collector, *, is_finished: bool, round_seconds: float | None, membership_problem: str | None
+    term: Term,
+    collector: Collector,
+    *,
+    is_finished: bool,
+    round_seconds: float | None,
+    membership_problem: str | None,
+    hosts: HostStates,
 ) -> RunStatus:
     """Returns the status. `round_seconds` is the duration of a recent round, if there was one."""
     config = term.config
     head = term.run.head.commit
     state, reason = _describe_state(term, collector, is_finished)
+    revoked = term.service.roster.find_revoked_indices(term.run.revocations)
     lost = [server.name for server in config.get_servers("aggregator") if server.name not in collector.links.live]
     return RunStatus(
         leader=term.service.name,
@@ -30,8 +37,9 @@ def create_status(
         contribution_count=len(collector.state.contributions),
         connected_workers=Counter(config.worker_sites[worker] for worker in collector.fleet.connected),
         unreachable_servers=lost + sorted(term.replicas.errors),
-        revoked=sorted(term.run.revoked),
+        revoked=sorted(revoked),
         remaining_seconds=None if round_seconds is None else round_seconds * (config.run.rounds - head.schedule_round),
+        hosts=hosts,
         membership_problem=membership_problem,
     )
 

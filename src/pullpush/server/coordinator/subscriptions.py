@@ -32,6 +32,7 @@ class Subscriptions:
         self._known_servers = known_servers
         self._get_leader = get_leader
         self._superseded: dict[int, asyncio.Future[_CloseFrame]] = {}
+        self._hosts: dict[int, str] = {}
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
         self._class_votes = ClassVotes()
@@ -66,22 +67,25 @@ class Subscriptions:
 
         return await self._announced.wait_until(is_final, timeout_seconds)
 
-    async def serve_worker(self, worker: int, call: Call) -> web.WebSocketResponse:
+    async def serve_worker(self, worker: int, host: str, call: Call) -> web.WebSocketResponse:
         """Streams announcements and receives reports until the subscription ends."""
         websocket = await call.accept_websocket(MAX_CLASS_LIST_BYTES)
         if previous := self._superseded.get(worker):
             code = REPLACED_CLOSE_CODE
-            if call.request.path == RECLAIM_PATH:
+            if self._hosts[worker] != host:  # Only the roster decides between two hosts.
+                code = WSCloseCode.OK
+            elif call.request.path == RECLAIM_PATH:
                 code = DUPLICATE_CLOSE_CODE if self._get_leader() else WSCloseCode.OK
             previous.set_result(_CloseFrame(code, call.request.remote or ""))
         superseded = self._superseded[worker] = asyncio.Future()
         self._class_votes.remove_list(worker)
+        self._hosts[worker] = host
         self._notify_leader()
         try:
             with contextlib.suppress(OSError):
                 await race(
                     self._receive_reports(worker, websocket),
-                    self._send_announcements(worker, websocket, call.budget),
+                    self._send_announcements(worker, host, websocket, call.budget),
                     asyncio.wait([superseded]),
                 )
         finally:
@@ -97,12 +101,16 @@ class Subscriptions:
         if leader := self._get_leader():
             leader.collector.changed.notify()
 
-    async def _send_announcements(self, worker: int, websocket: web.WebSocketResponse, budget: Budget) -> object:
+    async def _send_announcements(
+        self, worker: int, host: str, websocket: web.WebSocketResponse, budget: Budget
+    ) -> object:
         granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
         sent_list = None
         while True:
             version = self._version
             leader = self._get_leader()
+            if leader and leader.collector.hosts.get(worker) != host:
+                return None  # Its next attempt to subscribe gets the reason.
             announcement = leader.collector.get_announcement(worker) if leader else None
             if leader and announcement and leader.term.run.head.round != granted_round:
                 if granted_round is not None:
@@ -111,8 +119,6 @@ class Subscriptions:
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
             await websocket.send_bytes(msgspec.msgpack.encode(announcement))
-            if leader and worker in leader.term.run.revoked:
-                return None
             if (server_list := self._known_servers.server_list) != sent_list:
                 sent_list = server_list
                 await websocket.send_str(msgspec.json.encode(server_list).decode())

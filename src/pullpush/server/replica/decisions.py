@@ -9,12 +9,13 @@ import msgspec
 from pullpush.errors import IntegrityError
 from pullpush.files import read_checked, write_checked
 from pullpush.protocol.records import NO_RESUMPTION, Resumption
+from pullpush.protocol.roster import Revocation
 from pullpush.storage.archive import read_archived_revocations
 from pullpush.storage.store import Store
 
 
 class _Content(msgspec.Struct, frozen=True):
-    revoked: frozenset[int] = frozenset()
+    revoked: frozenset[Revocation] = frozenset()
     resumption: Resumption = NO_RESUMPTION
     holds: frozenset[Resumption] = frozenset()
     was_held: bool = False
@@ -23,7 +24,7 @@ class _Content(msgspec.Struct, frozen=True):
 
 
 class OperatorDecisions:
-    """The revoked workers and the newest resumption. Replicas merge each other's."""
+    """The revoked hosts and the newest resumption. Replicas merge each other's."""
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / "decisions"
@@ -35,8 +36,8 @@ class OperatorDecisions:
             self._content = msgspec.structs.replace(self._content, revoked=revoked)
 
     @property
-    def revoked(self) -> frozenset[int]:
-        """The revoked workers."""
+    def revoked(self) -> frozenset[Revocation]:
+        """The revoked hosts."""
         return self._content.revoked
 
     @property
@@ -60,11 +61,11 @@ class OperatorDecisions:
         """Those of the resumptions that `replace_resumption` has replaced."""
         return self._content.dropped_generations
 
-    def is_new(self, revoked: Set[int], resumption: Resumption) -> bool:
+    def is_new(self, revoked: Set[Revocation], resumption: Resumption) -> bool:
         """Returns whether `merge_decisions` would change anything."""
         return self._merge_content(revoked, resumption) != self._content
 
-    def merge_decisions(self, revoked: Set[int], resumption: Resumption) -> None:
+    def merge_decisions(self, revoked: Set[Revocation], resumption: Resumption) -> None:
         """Merges the decisions durably."""
         self._write_content(self._merge_content(revoked, resumption))
 
@@ -77,7 +78,7 @@ class OperatorDecisions:
         """Replaces `holds` durably."""
         self._write_content(msgspec.structs.replace(self._content, holds=holds))
 
-    def _merge_content(self, revoked: Set[int], resumption: Resumption) -> _Content:
+    def _merge_content(self, revoked: Set[Revocation], resumption: Resumption) -> _Content:
         newest = self.resumption
         if resumption.knows_generation(newest.generation):
             newest = resumption.add_superseded(newest.superseded or ())

@@ -15,6 +15,7 @@ from pullpush.protocol.membership import NO_BALLOT
 from pullpush.protocol.messages import RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView, find_newest_record
+from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList, check_address
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.currency import describe_wait, find_missing_proof, has_announced_address
@@ -146,7 +147,7 @@ class Follower:
         is_new_local_run = view.newest_head is None and _is_local_run(self._service.config)
         return is_new_local_run or all(status.has_heard_peers for status in view.statuses.values())
 
-    async def _check_standing(self, view: ReplicaView, logged_revoked: Set[int]) -> None:
+    async def _check_standing(self, view: ReplicaView, logged_revoked: Set[Revocation]) -> None:
         """Adopts the operator's decisions, and stops being ready if they or a move require it."""
         head = self._state.chain.head
         if view.resumption.gives_up(head) and view.may_be_overtaken:
@@ -194,10 +195,10 @@ class Follower:
             "keep them with `pullpush archive` if you need them, then empty the directory and restart this replica"
         )
 
-    async def _read_log(self) -> tuple[Record | None, set[int], bool]:
+    async def _read_log(self) -> tuple[Record | None, set[Revocation], bool]:
         """Returns the log's head and revoked workers, or empty values, and whether the log is a witness."""
         head, witness_head = None, None
-        revoked: set[int] = set()
+        revoked: set[Revocation] = set()
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
                 head, revoked = await asyncio.gather(self._log.read_head(), self._log.read_revoked())

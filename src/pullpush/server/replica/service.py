@@ -24,6 +24,7 @@ from pullpush.protocol.messages import (
     RunFailure,
 )
 from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumption, RoundTimings
+from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import check_address
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
@@ -147,12 +148,12 @@ class Replica(Service):
         _logger.warning("the operator resumes the run from round %d", max(resumption.last_round, 0))
         return True
 
-    async def _handle_add_revoked(self, call: Call, workers: frozenset[int]) -> bool:
+    async def _handle_add_revoked(self, call: Call, workers: frozenset[Revocation]) -> bool:
         await self._require_ready(None)
         await self._state.add_decisions(workers, NO_RESUMPTION)
         return True
 
-    async def _handle_restore_revoked(self, call: Call, workers: frozenset[int]) -> bool:
+    async def _handle_restore_revoked(self, call: Call, workers: frozenset[Revocation]) -> bool:
         await self._state.add_decisions(workers, NO_RESUMPTION)
         return True
 

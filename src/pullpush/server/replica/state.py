@@ -16,6 +16,7 @@ from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.decisions import OperatorDecisions
@@ -231,7 +232,7 @@ class ReplicaState:
         if self.decisions.resumption.generation in view.overtaken_generations:
             await self.change_chain(replace_resumption)
 
-    async def add_decisions(self, revoked: Set[int], resumption: Resumption) -> None:
+    async def add_decisions(self, revoked: Set[Revocation], resumption: Resumption) -> None:
         """Stores revocations, and a resumption if it is the newest, durably."""
         if self.decisions.is_new(revoked, resumption):
             await self.change_chain(lambda: asyncio.to_thread(self.decisions.merge_decisions, revoked, resumption))

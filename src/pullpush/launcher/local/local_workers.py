@@ -1,0 +1,125 @@
+"""The worker processes of `run` and `demo`, and those that spares start in their place."""
+
+import math
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from pullpush.client import Client
+from pullpush.config import Config, get_worker_name
+from pullpush.errors import CrashLoopError
+from pullpush.inspection.console import print_message
+from pullpush.launcher.host_reporter import HostReporter
+from pullpush.launcher.processes import ManagedProcess, stop_processes
+from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
+from pullpush.launcher.supervisor import Supervisor, create_crash_loop_error
+from pullpush.transport.credentials import OPERATOR
+
+ProcessFactory = Callable[[int, str], ManagedProcess]
+"""Returns the process of a worker index on a host, not yet started."""
+
+
+class LocalWorkers:
+    """`processes` is one per worker, or a single one that runs them all, or none if the run has finished."""
+
+    def __init__(
+        self,
+        config: Config,
+        processes: Sequence[ManagedProcess],
+        create_process: ProcessFactory,
+        policy: ScriptPolicy,
+        log_directory: Path,
+    ) -> None:
+        self._config = config
+        self._create_process = create_process
+        self._log_directory = log_directory
+        self._processes = {process.name: process for process in processes}
+        is_shared = bool(processes) and processes[0].name != get_worker_name(0)
+        self._names = {
+            index: processes[0 if is_shared else index].name
+            for index in range(config.worker_count if is_shared else len(processes))
+        }
+        """The process that runs each index. Workers that an edit has added run outside this launcher."""
+        self._empty_shard_names: set[str] = set()
+        self.scripts = ScriptMonitor(processes, policy, print_message)
+        # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
+        self.supervisor = Supervisor(
+            processes,
+            print_message,
+            stable_seconds=math.inf,
+            should_restart=self._should_restart,
+            on_failure=self._check_config_error,
+        )
+        self._reporter = HostReporter(config, [OPERATOR], {index: config.worker_hosts[index] for index in self._names})
+
+    def start(self) -> None:
+        """Starts the processes."""
+        for process in self._processes.values():
+            process.attach_status_file(self._log_directory)
+            process.start()
+
+    def close(self) -> None:
+        """Stops the processes."""
+        stop_processes(self._processes.values())
+        self._reporter.close()
+
+    def poll(self, config: Config, *, is_run_finished: bool) -> None:
+        """Restarts the workers that fail or hang, and starts those of spares. `config` is the newest valid version."""
+        self._config = config
+        self.scripts.kill_hung_scripts(config.run.pause_seconds, is_run_finished=is_run_finished)
+        self.supervisor.poll(restart=not is_run_finished)
+        if not is_run_finished:
+            self._follow_assignment()
+
+    def check_quorum(self) -> None:
+        """Raises CrashLoopError if so many workers have ended or keep failing that the others are no quorum."""
+        failed_indices = self._list_stopped_indices()
+        if not failed_indices or len(self._reporter.hosts) - len(failed_indices) >= self._quorum:
+            return
+        if crash_loops := self.supervisor.get_crash_loops():
+            raise create_crash_loop_error(list(crash_loops.values()))
+        with Client(self._config) as client:
+            if not client.get_head().commit.is_final:  # Workers can learn of the last commit before the monitor.
+                raise CrashLoopError(
+                    f"{len(failed_indices)} of {len(self._names)} workers exited before the run ended, so the quorum "
+                    f"of {self._quorum} cannot be reached; the script must loop until `iterate` ends"
+                )
+
+    @property
+    def _quorum(self) -> int:
+        return assignment.quorum if (assignment := self._reporter.assignment) else self._config.quorum
+
+    def _list_stopped_indices(self) -> list[int]:
+        names = self.supervisor.get_finished_names().union(self.supervisor.get_crash_loops())
+        return [index for index in self._reporter.hosts if self._names.get(index) in names] if names else []
+
+    def _follow_assignment(self) -> None:
+        for index, host in self._reporter.take_new_workers().items():
+            if index in self._names:
+                process = self._create_process(index, host)
+                if previous := self._processes.get(process.name):
+                    stop_processes([previous])
+                print_message(f"Starting {process.name} on {host}")
+                process.attach_status_file(self._log_directory)
+                self._processes[process.name], self._names[index] = process, process.name
+                self._empty_shard_names.discard(process.name)
+                self.scripts.add_process(process)
+                self.supervisor.add_process(process)
+        self._reporter.stopped_indices = self._list_stopped_indices()
+
+    def _check_config_error(self, name: str) -> None:
+        """An empty shard stops only its worker, while the others reach the quorum."""
+        process = self._processes[name]
+        if not (status := process.read_status()) or status.has_final_model:
+            return  # A failure after the final model must not prevent the export.
+        if process.read_config_error() and status.is_shard_empty:
+            self._empty_shard_names.add(name)
+            if len(self._names) - len(self._empty_shard_names) >= self._quorum:
+                return
+        process.check_config_error()
+
+    def _should_restart(self, name: str) -> bool:
+        status = self._processes[name].read_status()
+        if name in self._empty_shard_names or (status and status.has_final_model):
+            return False
+        self._reporter.refresh()  # The worker may have failed because it has lost its index.
+        return any(self._names.get(index) == name for index in self._reporter.list_assigned_indices())

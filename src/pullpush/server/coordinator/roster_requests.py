@@ -1,0 +1,38 @@
+"""The requests with which launchers report their hosts, and the operator revokes hosts."""
+
+from collections.abc import Awaitable, Callable
+
+from pullpush.errors import RefusedError, UnavailableError
+from pullpush.protocol import routes
+from pullpush.protocol.messages import Assignment
+from pullpush.server.coordinator.leader import Leader
+from pullpush.transport.service import Call, Service
+
+
+class RosterRequests:
+    """`get_leader` and `confirm_leadership` raise UnavailableError unless `service` leads."""
+
+    def __init__(
+        self, service: Service, get_leader: Callable[[], Leader], confirm_leadership: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._service = service
+        self._get_leader = get_leader
+        self._confirm_leadership = confirm_leadership
+        service.add_message_route(routes.HOST_REPORT, self._handle_host_report)
+        service.add_message_route(routes.REVOKE, self._handle_revoke)
+
+    async def _handle_host_report(self, call: Call, stopped_indices: set[int]) -> Assignment | None:
+        keeper = self._get_leader().roster_keeper
+        hosts = [self._service.get_host(call)] if call.peer.role == "worker" else self._service.roster.all_hosts
+        return keeper.add_report(hosts, stopped_indices)
+
+    async def _handle_revoke(self, call: Call, hosts: set[str]) -> bool:
+        leader = self._get_leader()
+        try:
+            await leader.roster_keeper.revoke_hosts(hosts)
+        except RefusedError:
+            await self._confirm_leadership()  # A successor may have more workers or a lower quorum.
+            raise
+        if not await leader.term.log.is_leading(leader.term.epoch):
+            raise UnavailableError("a successor leads, and may have read the revoked hosts before this revocation")
+        return True
