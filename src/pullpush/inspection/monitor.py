@@ -4,7 +4,7 @@ import contextlib
 import queue
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import Self
 
@@ -38,7 +38,6 @@ class RunMonitor:
     def __init__(self, config: Config) -> None:
         self.config = config
         self.head: Record | None = None
-        self.revoked: Collection[int] = ()
         self._files = RunFiles(config.path, config.path)
         self._events: queue.SimpleQueue[Record | RunStatus | str | Exception] = queue.SimpleQueue()
         self._is_closed = threading.Event()
@@ -106,15 +105,11 @@ class RunMonitor:
     def _handle_event(self, event: Record | RunStatus | str | Exception) -> None:
         if isinstance(event, Exception):
             raise event
-        if isinstance(event, RunStatus):
-            self.revoked = event.revoked
-            if event.state == "failed":
-                self._failed_round = (
-                    event.head.round
-                    if event.head
-                    else event.failed_after_round or (self.head.round if self.head else 0)
-                )
-                raise RunFailedError(f"the run failed: {event.reason}")
+        if isinstance(event, RunStatus) and event.state == "failed":
+            self._failed_round = (
+                event.head.round if event.head else event.failed_after_round or (self.head.round if self.head else 0)
+            )
+            raise RunFailedError(f"the run failed: {event.reason}")
         if isinstance(event, Record):
             if self.head or event.commit.is_final:
                 with contextlib.suppress(OSError):
