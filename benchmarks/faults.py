@@ -19,7 +19,7 @@ from pathlib import Path
 
 import typer
 
-from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS
+from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS, can_combine
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster, StallError, set_benchmark_environment
 from harness.faults.cluster_processes import SITES
@@ -40,9 +40,8 @@ def _choose_group(generator, first_name, names):
     """Returns `first_name` and three faults that can overlap with it. One of them is from `names`, if any can be."""
     group = [first_name]
     for pool in (names, KINDS, KINDS):
-        resources = {KINDS[name].resource for name in group} - {None}
-        allowed = [name for name, kind in KINDS.items() if kind.can_overlap and kind.resource not in resources]
-        allowed = [name for name in allowed if name not in group]
+        allowed = [name for name, kind in KINDS.items() if kind.can_overlap and name not in group]
+        allowed = [name for name in allowed if all(can_combine(KINDS[name], KINDS[other]) for other in group)]
         group.append(generator.choice([name for name in allowed if name in pool] or allowed))
     return [first_name, *generator.sample(group[1:], 3)]
 
@@ -74,8 +73,8 @@ def run_seed(directory, seed, plan, **cluster_options):
     """Writes result.json. The directory keeps the logs and histories, and the disks only if there was a violation."""
     generator = random.Random(seed)
     network = Network(SITES)
-    spare_worker_count = len(SITES) * sum(group.count(ADDED_WORKERS) for group in plan)
-    with FaultCluster(directory, network=network, spare_worker_count=spare_worker_count, **cluster_options) as cluster:
+    added_worker_count = len(SITES) * sum(group.count(ADDED_WORKERS) for group in plan)
+    with FaultCluster(directory, network=network, added_worker_count=added_worker_count, **cluster_options) as cluster:
         group = ["start"]
         try:
             cluster.start_all()

@@ -11,11 +11,19 @@ from dataclasses import dataclass
 
 import psutil
 
-from harness.faults import archives, cluster_files, interventions, lost_state
+from harness.faults import (
+    archives,
+    cluster_files,
+    interventions,
+    lost_state,
+    server_changes,
+    submissions,
+    worker_changes,
+)
 from harness.faults.cluster_processes import SITES
 from harness.faults.disk import damage_file
 from harness.faults.hostile import BEHAVIORS, HostileWorker
-from harness.faults.instruments import POINTS
+from harness.faults.instruments import MEMBERSHIP_POINTS, POINTS
 
 
 @dataclass(frozen=True)
@@ -31,16 +39,32 @@ class FaultKind:
     """Whether it restores disks from a backup, which is made before any fault of its group."""
     resource: str | None = None
     """Two faults with the same resource cannot be in force together."""
+    needs_intact_disks: bool = False
+    """Whether it cannot be in force together with the loss of another replica's disk, which would need `resume`."""
 
 
 KINDS: dict[str, FaultKind] = {}
 HOSTILE_PREFIX = "hostile workers: "
-ADDED_WORKERS = "added workers"
+MEMBERSHIP_PREFIX = "membership: "
+ADDED_WORKERS = f"{MEMBERSHIP_PREFIX}added workers"
 SCALED_UPDATE_FACTOR = -1000.0
 
 
 def _register_kind(name, inject, *arguments, **properties):
     KINDS[name] = FaultKind(functools.partial(contextlib.contextmanager(inject), *arguments), **properties)
+
+
+def _register_change(name, inject, *arguments, **properties):
+    _register_kind(MEMBERSHIP_PREFIX + name, inject, *arguments, **properties)
+
+
+def can_combine(first, second):
+    """Returns whether two kinds can be in force together."""
+    if first.resource and first.resource == second.resource:
+        return False
+    return not any(
+        one.needs_intact_disks and other.lost_copy_count for one, other in ((first, second), (second, first))
+    )
 
 
 def _choose_target(cluster, generator, role):
@@ -105,7 +129,7 @@ def _cut_all_power(point, cluster, generator):
 
 def _remove_majority(action, role, cluster, generator):
     names = cluster.get_names(role)
-    count = len(names) - cluster.config.quorum + 1 if role == "worker" else len(names) // 2 + 1
+    count = max(len(names) - cluster.get_quorum() + 1, 0) if role == "worker" else len(names) // 2 + 1
     names = generator.sample(names, count)
     _apply_action(cluster, action, *names)
     yield " ".join(names)
@@ -281,7 +305,7 @@ def _replace_by_hostile_workers(behavior, cluster, generator):
 def _scale_updates(is_at_quorum, cluster, generator):
     """With `is_at_quorum`, exactly Q workers deliver, and the filter leaves Q - 1."""
     attacker, *others = _shuffle_names(cluster, generator, "worker")
-    stopped = others[cluster.config.quorum - 1 :] if is_at_quorum else []
+    stopped = others[cluster.get_quorum() - 1 :] if is_at_quorum else []
     launch = cluster.processes[attacker].launch
     cluster.kill(attacker, *stopped)
     launch.update_factor = SCALED_UPDATE_FACTOR
@@ -344,7 +368,7 @@ for _role, _count in (("replica", 1), ("etcd", 0)):
     _register_kind(f"replace every {_role}", _replace_all_disks, _role, lost_copy_count=_count, can_overlap=False)
 _register_kind("old disk on every etcd", _restore_old_disks, "etcd", True, can_overlap=False)
 _register_kind("empty disk on every etcd", _reset_etcd, blocks="other", can_overlap=False)
-_register_kind("orphaned record replica", _orphan_record, blocks="other", can_overlap=False)
+_register_kind("orphaned record replica", _orphan_record, blocks="other", can_overlap=False, resource="servers")
 _register_kind("full disk etcd", _fail_etcd_writes, can_overlap=False)
 _register_kind("truncated file etcd", _damage_etcd, can_overlap=False)
 for _damage in ("flipped byte", "truncated file", "deleted file"):
@@ -395,15 +419,60 @@ for _state in ("paused", "killed"):
 _register_kind("leader behind its replicas", lost_state.resume_leader_behind_replicas, can_overlap=False)
 for _role in cluster_files.ROLES:
     for _defect in ("stale", "truncated", "lower quorum", "one replica"):
-        # A leader cannot reach a majority of the replicas if its file has the address of one.
-        _blocks = "other" if (_defect, _role) == ("one replica", "coordinator") else None
-        _register_kind(
-            f"cluster file {_role}: {_defect}", cluster_files.give_wrong_file, _defect, _role, blocks=_blocks
-        )
-_register_kind("changed quorum", cluster_files.change_quorum)
+        _register_kind(f"cluster file {_role}: {_defect}", cluster_files.give_wrong_file, _defect, _role)
 for _change in ("added", "removed", "replaced"):
-    _register_kind(f"{_change} replicas", cluster_files.change_replicas, _change, resource="replica set")
-_register_kind(ADDED_WORKERS, cluster_files.add_workers)
+    _register_change(f"{_change} replicas", server_changes.change_replicas, _change, resource="servers")
+for _state in ("killed", "paused", "running"):
+    _register_change(
+        f"replaced server host, {_state}",
+        server_changes.replace_one_host,
+        _state,
+        resource="servers",
+        lost_copy_count=1,
+        needs_intact_disks=True,
+    )
+_register_change(
+    "replaced every server host",
+    server_changes.replace_every_host,
+    resource="servers",
+    lost_copy_count=1,
+    can_overlap=False,
+)
+for _disk in ("copied", "empty"):
+    _register_change(
+        f"moved majority with {_disk} disks",
+        server_changes.move_majority,
+        _disk,
+        blocks="other",
+        resource="servers",
+        lost_copy_count=2,
+        can_overlap=False,
+    )
+_register_change("changed quorum", worker_changes.change_quorum)
+_register_change("added workers", worker_changes.add_workers)
+_register_change("drained workers", worker_changes.drain_workers, resource="worker hosts")
+_register_change("revoked host", worker_changes.revoke_host, resource="worker hosts")
+for _state in ("running", "paused"):
+    _register_change(
+        f"replaced worker host, {_state}", worker_changes.replace_one_host, _state, resource="worker hosts"
+    )
+for _names in ("the same", "new"):
+    _register_change(
+        f"40% of the workers replaced under {_names} names",
+        worker_changes.replace_many_hosts,
+        _names == "new",
+        resource="worker hosts",
+    )
+_register_change("takeover", worker_changes.take_over_host, resource="worker hosts")
+_register_change("takeover and return", worker_changes.take_over_and_return, can_overlap=False)
+_register_change("invalid changes", submissions.submit_invalid_changes, can_overlap=False)
+_register_change("stale operator", submissions.submit_stale_file, can_overlap=False)
+_register_change("concurrent operators", submissions.submit_concurrently, can_overlap=False)
+for _failure in submissions.FAILURES:
+    _properties = {"blocks": "other", "can_overlap": False, "needs_backup": _failure == "old log"}
+    _register_change(f"{_failure} during a pause", submissions.change_during_pause, _failure, **_properties)
+    for _point in (*MEMBERSHIP_POINTS["coordinator"], *MEMBERSHIP_POINTS["replica"]):
+        _register_change(f"{_failure} at {_point}", submissions.interrupt_change, _point, _failure, **_properties)
 _register_kind("interrupted archive", archives.interrupt_archive, resource="archive")
 _register_kind("damaged archive", archives.damage_archive, resource="archive")
 for _behavior in BEHAVIORS:

@@ -8,6 +8,7 @@ import re
 import statistics
 from collections import Counter, defaultdict
 
+import msgspec
 from msgspec.structs import replace
 
 from harness.faults import marks
@@ -19,13 +20,13 @@ from harness.faults.history import (
     Crashed,
     Fault,
     Finished,
-    Membership,
     Observed,
     Resumed,
-    Revoked,
     Sent,
     StatusRead,
 )
+from harness.faults.membership import list_file_settings, list_replicas
+from harness.faults.membership_checks import MEMBERSHIP_CHECKS, get_majority, list_versions
 from harness.faults.nominal_weights import compute_gain_factors, compute_nominal_weights
 
 STATUS_DELAY_SECONDS = 5.0
@@ -33,8 +34,6 @@ STATUS_DELAY_SECONDS = 5.0
 WEIGHT_TOLERANCE = 0.02
 """Relative. The site sums and the aggregate each round a known value by up to 0.9%. A weight is read from the peak of a
 block, which they keep, and compared with trusts that a record rounds by 0.5%."""
-RELOAD_DELAY_SECONDS = 10.0
-"""How long before a round opens a replica may have had the cluster file whose membership that round adopts."""
 _CAUSES = {"quorum": "worker|contribution|quorum", "storage": "replica", "currency": "replica"}
 _FORK_ERROR = re.compile(r"\.IntegrityError: |^worker-\d+ exited with code 1$")
 
@@ -69,6 +68,12 @@ class Evidence:
         self.first_sent_at = {event.round: event.time for event in reversed(self.events[Sent])}
         self.head_round = max(self.first_observed, default=-1)
         self._identify_coordinate_wise_updates()
+        self.versions = list_versions(self)
+        if configured := self.events[Configured]:
+            self.initial_settings, self.initial_quorum = configured[0].settings, configured[0].quorum
+        else:
+            self.initial_settings = list_file_settings(msgspec.to_builtins(config.document))
+            self.initial_quorum = config.quorum
 
     def _separate_branch(self, resumed, events, diverged_disk):
         """Appends to `branches`, and returns `events` without those about the rounds that `resumed` gave up."""
@@ -111,17 +116,13 @@ class Evidence:
         for number in range(round_number, -1, -1):
             if stored := self.stored.get(number):
                 return list(filter(None, (stored.membership.replicas, stored.previous_replicas)))
-        return [Membership.from_config(self.config).replicas]
-
-
-def _get_majority(replicas):
-    return len(replicas) // 2 + 1
+        return [list_replicas(self.initial_settings)]
 
 
 def check_durability(evidence):
     """P1: a round that anyone saw was on a majority of disks by then, still is, and replays to the same hash."""
     final_replicas = evidence.get_replica_sets(evidence.head_round)[0]
-    majority = _get_majority(final_replicas)
+    majority = get_majority(final_replicas)
     copy_counts = Counter()
     for disk in evidence.disks:
         for stored in disk.rounds:
@@ -155,7 +156,7 @@ def check_durability(evidence):
         )
         for replicas in evidence.get_replica_sets(number):
             copy_count = len(set(event.holders) & set(replicas))
-            if copy_count + lost_copy_count < _get_majority(replicas):
+            if copy_count + lost_copy_count < get_majority(replicas):
                 yield f"{event.actor} saw round {number} while it was on {copy_count} disks of {replicas}"
 
 
@@ -178,8 +179,8 @@ def check_order(evidence):
                 yield f"round {number} has {len(values)} {noun}: {sorted(values)}"
     latest = {}
     for event in observations:
-        previous = latest.get((event.actor, event.source), -1)
-        latest[event.actor, event.source] = event.round
+        previous = latest.get((event.actor, event.host, event.source), -1)
+        latest[event.actor, event.host, event.source] = event.round
         if event.source == "stream" and event.round not in (0, previous + 1):
             yield f"the stream of {event.actor} gave round {event.round} after round {previous}"
         if event.source != "stream" and event.round < previous:
@@ -292,16 +293,6 @@ def check_drift_gain(evidence):
             yield f"round {event.round}: worker {event.worker} scaled its gain by {factor:.3f}, not {expected:.3f}"
 
 
-def check_revocation(evidence):
-    """No round contains an update that a worker sent after its revocation."""
-    revoked_at = {event.worker: event.time + evidence.clock_error_seconds for event in evidence.events[Revoked]}
-    for event in evidence.events[Sent]:
-        stored = evidence.stored.get(event.round)
-        is_mixed_in = stored and event.mark in stored.marks.get(event.worker, [])
-        if is_mixed_in and event.time > revoked_at.get(event.worker, math.inf):
-            yield f"round {event.round} contains an update that worker {event.worker} sent after its revocation"
-
-
 def check_resumption(evidence):
     """`resume` gives up only rounds that no answering replica holds. They stay on their disk, and are not served."""
     for resumed, given_up, branch in evidence.branches:
@@ -319,49 +310,6 @@ def check_resumption(evidence):
                 yield f"{prefix}{event.actor} was given the old round {event.round} at {event.time:.3f}"
         for check in (check_order, check_quorum, check_average):
             yield from (f"before the {prefix}{message}" for message in check(branch))
-
-
-def check_membership(evidence):
-    """The workers, the quorum and the replicas change only as a majority of the replicas' cluster files ask."""
-    for number, stored in evidence.stored.items():
-        if len({(copy.membership, copy.previous_replicas) for copy in evidence.copies[number]}) > 1:
-            yield f"round {number} has different memberships on different disks"
-        parent = evidence.stored.get(number - 1)
-        if parent is None and number > 0:
-            continue
-        new = stored.membership
-        old = parent.membership if parent else new
-        if new.worker_count < old.worker_count:
-            yield f"round {number} has {new.worker_count} of its parent's {old.worker_count} workers"
-        expected_previous = () if new.replicas == old.replicas else old.replicas
-        if stored.previous_replicas != expected_previous:
-            yield f"round {number} names the previous replicas {stored.previous_replicas}, not {expected_previous}"
-        if len(set(new.replicas) & set(old.replicas)) < _get_majority(old.replicas):
-            yield f"round {number} has the replicas {new.replicas}, which lack a majority of {old.replicas}"
-        for field in Membership.__struct_fields__:
-            value = getattr(new, field)
-            if parent and value == getattr(old, field):
-                continue
-            proposers = [
-                replica
-                for replica in old.replicas
-                if any(getattr(proposal, field) == value for proposal in _list_proposals(evidence, replica, number))
-            ]
-            if len(proposers) < _get_majority(old.replicas):
-                yield f"round {number} sets {field} to {value}, which only the cluster files of {proposers} had"
-
-
-def _list_proposals(evidence, replica, round_number):
-    """Returns the memberships of the cluster files that `replica` had while a round was open, or shortly before."""
-    if not evidence.events[Configured]:
-        return [Membership.from_config(evidence.config)]
-    parent_seen = evidence.first_observed.get(round_number - 1)
-    seen = evidence.first_observed.get(round_number)
-    start_time = parent_seen.time - RELOAD_DELAY_SECONDS if parent_seen else 0.0
-    end_time = seen.time if seen else math.inf
-    events = [event for event in evidence.events[Configured] if event.replica == replica and event.time < end_time]
-    first_index = max(0, bisect.bisect_left([event.time for event in events], start_time) - 1)
-    return [event.membership for event in events[first_index:]]
 
 
 def check_archives(evidence):
@@ -444,9 +392,8 @@ CHECKS = (
     check_average,
     check_refused_work,
     check_drift_gain,
-    check_revocation,
     check_resumption,
-    check_membership,
+    *MEMBERSHIP_CHECKS,
     check_archives,
     check_pause,
     check_liveness,

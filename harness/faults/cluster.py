@@ -5,14 +5,13 @@ import functools
 import itertools
 import os
 import re
-import shutil
 import time
 from pathlib import Path
 
 from harness.faults.checker import Evidence
-from harness.faults.cluster_processes import ClusterProcesses, copy_disk
+from harness.faults.cluster_processes import SERVER_ROLES, ClusterProcesses
 from harness.faults.disk import summarize_disk
-from harness.faults.history import Answered, Crashed, HistoryReader, Observed, StatusRead
+from harness.faults.history import Answered, Crashed, HistoryReader, MembershipRead, Observed, StatusRead
 from pullpush import Client, ConfigError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 
@@ -41,7 +40,11 @@ class FaultCluster(ClusterProcesses):
         self.events = []
         self.head_round = -1
         self.status = None
-        self.held_fault_count = 0
+        self.membership = None
+        """The newest that a reader has seen."""
+        self.has_other_faults = False
+        """Whether several faults overlap now."""
+        self._healthy_workers = {}
         self._history = HistoryReader(self.config.resolve_path("history"))
         self._deferred_steps = []
 
@@ -57,16 +60,6 @@ class FaultCluster(ClusterProcesses):
         self.start(*self.processes)
         self.wait_for_rounds(3)
         self.wait_until_healthy()
-
-    def back_up_disks(self, *names):
-        """Copies the directories of running servers at one instant, for `restore_disk`."""
-        self.pause(*names)
-        self.wait_until(lambda: all(map(self.is_paused, names)), f"{names} are paused")
-        for name in names:
-            backup = self.config.resolve_path("backups", name)
-            shutil.rmtree(backup, ignore_errors=True)
-            copy_disk(self.config.get_data_directory(name), backup)
-        self.start(*names)
 
     def resume_run(self):
         """Does what `pullpush resume` does, with the round that the replicas ask the operator to name. Returns that."""
@@ -152,9 +145,12 @@ class FaultCluster(ClusterProcesses):
                 self.head_round = max(self.head_round, event.round)
             elif isinstance(event, StatusRead):
                 self.status = event
+            elif isinstance(event, MembershipRead):
+                memberships = filter(None, (event.membership, self.membership))
+                self.membership = max(memberships, key=lambda membership: membership.position)
         for name in sorted(self._started):
             code = self.processes[name].get_exit_code()
-            is_server = name in self.config.servers or name in self.replica_specs
+            is_server = self.directories[name].name.startswith(SERVER_ROLES)
             if code or (code == 0 and is_server):
                 self._started.remove(name)
                 self.recorder.record(Crashed(error=f"{name} exited with code {code}"))
@@ -187,8 +183,11 @@ class FaultCluster(ClusterProcesses):
 
         return self.wait_until(find_event, description)
 
-    def wait_for_contribution(self, name):
-        self.wait_for_event(Answered, lambda event: event.actor == name and event.is_included, f"{name} contributes")
+    def wait_for_contribution(self, name, host=None):
+        def is_match(event):
+            return event.actor == name and event.is_included and host in (None, event.host)
+
+        self.wait_for_event(Answered, is_match, f"{name} contributes")
 
     def wait_for_readers(self):
         """Returns once every reader has had the head by each kind of read, and has reread a model."""
@@ -211,6 +210,52 @@ class FaultCluster(ClusterProcesses):
     def wait_for_run_end(self):
         processes = [self.processes[name] for name in self.get_names("worker", "reader")]
         self.wait_until(lambda: not any(process.is_running for process in processes), "every worker and reader exits")
+
+    def wait_for_membership(self, predicate=lambda membership: True, description="a reader gets the membership"):
+        """Returns a membership, from a read that began after this call, for which `predicate` holds."""
+        called_at = time.time()
+
+        def is_match(event):
+            return event.requested_at > called_at and predicate(event.membership)
+
+        return self.wait_for_event(MembershipRead, is_match, description).membership
+
+    def get_quorum(self):
+        """Returns the committed Q. During overlapping faults, it is the last that a reader has seen."""
+        return (self.membership if self.has_other_faults else self.wait_for_membership()).quorum
+
+    def send_request(self, send_request, *, may_fail=False):
+        """Returns the outcome of `send_request(live_indices)`, a method of `operator`. Alone, it must succeed."""
+        event = send_request(self._list_live_indices())
+        assert event.outcome == "confirmed" or self.has_other_faults or may_fail, event
+        return event.outcome
+
+    def submit_edit(self, edit, *, may_fail=False):
+        """Runs `init` once on `edit(document)`, and returns its outcome."""
+        return self.send_request(
+            lambda live: self.operator.submit_file(edit(self.config.document), live), may_fail=may_fail
+        )
+
+    def confirm_edit(self, edit=lambda document: document):
+        """Repeats `init` on `edit(document)` until the run confirms it."""
+        self.confirm_request(lambda live: self.operator.submit_file(edit(self.config.document), live))
+
+    def confirm_request(self, send_request):
+        """Repeats `send_request(live_indices)`, a method of `operator`, until the run confirms it."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (event := send_request(self._list_live_indices())).outcome != "confirmed":
+            if time.monotonic() > deadline:
+                raise StallError(f"timed out until the run confirms {event}; {self.status}")
+            time.sleep(1)
+            self.poll()
+
+    def _list_live_indices(self):
+        names = [] if self.has_other_faults else self.get_names("worker")
+        running = [name for name in names if self.processes[name].is_running and not self.is_paused(name)]
+        return tuple(int(name.removeprefix("worker-")) for name in running if self._has_contributed(name))
+
+    def _has_contributed(self, name):
+        return self._healthy_workers.get(name) == self.processes[name].pid
 
     def get_leader(self):
         return self.wait_for_event(StatusRead, lambda status: status.has_head, "a coordinator leads").leader
@@ -273,10 +318,12 @@ class FaultCluster(ClusterProcesses):
         self.wait_for_etcd()
 
         def get_absent_workers():
-            present = {event.actor for event in self.events[first_index:] if getattr(event, "is_included", False)}
-            return set(self.get_names("worker")) - present
+            events = [event for event in self.events[first_index:] if getattr(event, "is_included", False)]
+            present = {(event.actor, event.host) for event in events}
+            return {(name, self.processes[name].launch.host) for name in self.get_names("worker")} - present
 
         self.wait_until(lambda: not get_absent_workers(), "every worker contributes")
+        self._healthy_workers = {name: self.processes[name].pid for name in self.get_names("worker")}
 
     def collect_evidence(self):
         """Kills every process, and returns the history, with the errors in the logs, and what the disks hold."""

@@ -1,32 +1,49 @@
-"""Faults of the cluster file: one process has a wrong copy, or the operator changes the membership."""
+"""Edits of a cluster file, and the fault that one process has a wrong copy, which must change nothing."""
 
 import time
 
 from msgspec.structs import replace
-
-from harness.faults.cluster_processes import SITES
-from harness.faults.history import Membership
-from pullpush import Client, UnavailableError
 
 ROLES = ("coordinator", "aggregator", "replica", "reader")
 RELOAD_SECONDS = 2.5
 """A running process has reread its cluster file by then."""
 
 
+def add_servers(document, *servers):
+    return replace(document, servers=(*remove_servers(document, *(spec.name for spec in servers)).servers, *servers))
+
+
 def remove_servers(document, *names):
     return replace(document, servers=tuple(server for server in document.servers if server.name not in names))
 
 
+def move_servers(document, hosts):
+    """`hosts` has the new host of each server that moves."""
+    return replace(
+        document, servers=tuple(replace(spec, host=hosts.get(spec.name, spec.host)) for spec in document.servers)
+    )
+
+
+def rename_worker_hosts(document, hosts):
+    """`hosts` has the successor of each host that is replaced."""
+    return replace(
+        document, workers=tuple(replace(group, host=hosts.get(group.host, group.host)) for group in document.workers)
+    )
+
+
+def replace_run(document, **settings):
+    return replace(document, run=replace(document.run, **settings))
+
+
 def replace_quorum(document, quorum):
-    return replace(document, run=replace(document.run, quorum=quorum))
+    return replace_run(document, quorum=quorum)
 
 
-def _create_wrong_document(defect, cluster, generator, name):
-    document = cluster.config.document
-    peers = [server.name for server in cluster.config.get_servers("replica") if server.name != name]
+def _create_wrong_document(defect, document, generator, name):
+    peers = [server.name for server in document.servers if server.role == "replica" and server.name != name]
     if defect == "truncated":
         group_count = generator.randrange(1, len(document.workers))
-        return replace(replace_quorum(document, None), workers=document.workers[:group_count])
+        return replace(replace_quorum(document, None), workers=document.workers[:group_count], spares=(), revoked=())
     if defect == "lower quorum":
         return replace_quorum(document, generator.randint(1, 3))
     if defect == "stale":
@@ -45,12 +62,11 @@ def give_wrong_file(defect, role, cluster, generator):
     if defect == "truncated" and role != "reader":
         # A process cannot start from a file that ends inside a table, so only a running one gets that.
         time.sleep(1)
-        content = cluster.config.path.read_bytes()
         path = cluster.get_cluster_file(name)
-        path.unlink()
+        content = path.read_bytes()
         path.write_bytes(content[: generator.randrange(len(content))])
         time.sleep(RELOAD_SECONDS)
-    cluster.give_cluster_file(_create_wrong_document(defect, cluster, generator, name), name)
+    cluster.give_cluster_file(_create_wrong_document(defect, cluster.directories[name].document, generator, name), name)
     if defect == "truncated" or generator.random() < 0.5:
         cluster.kill(name)
         cluster.start(name)
@@ -58,83 +74,3 @@ def give_wrong_file(defect, role, cluster, generator):
     yield name
     cluster.restore_cluster_file(name)
     cluster.start(*standbys)
-
-
-def change_quorum(cluster, generator):
-    original = cluster.config.document.run.quorum
-    quorum = cluster.config.quorum + generator.choice([-3, -1, 1])
-    cluster.save_cluster_file(replace_quorum(cluster.config.document, quorum))
-    time.sleep(RELOAD_SECONDS)
-    yield f"Q = {quorum}"
-    cluster.save_cluster_file(replace_quorum(cluster.config.document, original))
-    cluster.defer(wait_for_membership, cluster)
-
-
-def _await_change_at_random(cluster, generator):
-    """Lets the commit of a change race with the next steps in three cases of ten. Other faults may prevent it."""
-    if generator.random() < 0.7:
-        if cluster.held_fault_count:
-            time.sleep(RELOAD_SECONDS)
-        else:
-            wait_for_membership(cluster)
-
-
-def add_workers(cluster, generator):
-    """Each site gets one more worker for the rest of the run."""
-    names = cluster.add_workers([generator.choice([1, 12, 40]) for _ in SITES])
-    cluster.defer(wait_for_membership, cluster)
-    _await_change_at_random(cluster, generator)
-    cluster.start(*names)
-    yield " ".join(names)
-
-
-def change_replicas(change, cluster, generator):
-    """Replicas are "added" or "removed" until the fault heals, or one is "replaced". One process misses the change."""
-    original = cluster.config.document
-    target = generator.choice(cluster.config.get_servers("replica"))
-    stale_name = generator.choice(cluster.get_names(generator.choice(ROLES)))
-    if change == "added":
-        servers = (*original.servers, *(cluster.create_replica(site) for site in ("d", target.site)))
-    elif change == "removed":
-        servers = remove_servers(original, target.name).servers
-    else:
-        servers = tuple(cluster.create_replica(spec.site) if spec == target else spec for spec in original.servers)
-    cluster.defer(_complete_replica_change, cluster)
-    _save_servers(cluster, servers)
-    cluster.start(*(server.name for server in servers if server not in original.servers))
-    _await_change_at_random(cluster, generator)
-    cluster.give_cluster_file(original, stale_name)
-    yield f"{change} near {target.name}, unknown to {stale_name}"
-    cluster.restore_cluster_file(stale_name)
-    if change != "replaced":
-        _save_servers(cluster, original.servers)
-
-
-def _save_servers(cluster, servers):
-    cluster.save_cluster_file(replace(cluster.config.document, servers=tuple(servers)))
-
-
-def _has_membership(client, config):
-    try:
-        head = client.get_head()
-    except UnavailableError:
-        return False
-    committed = Membership(head.membership.worker_count, head.membership.quorum, head.membership.replicas)
-    return committed == Membership.from_config(config) and not head.previous_replicas
-
-
-def wait_for_membership(cluster):
-    """Returns once the head has the membership of the operator's file, and so had its parent."""
-    with Client(cluster.config.path, timeout_seconds=0) as client:
-        cluster.wait_until(lambda: _has_membership(client, cluster.config), "the head has the file's membership")
-
-
-def _complete_replica_change(cluster):
-    """Waits for the change, and then discards the removed replicas with their disks."""
-    removed_names = [name for name in cluster.get_names("replica") if name not in cluster.config.servers]
-    wait_for_membership(cluster)
-    time.sleep(RELOAD_SECONDS)
-    wait_for_membership(cluster)
-    for name in removed_names:
-        cluster.discard_replica(name)
-    cluster.committed_config = cluster.config

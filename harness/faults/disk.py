@@ -11,8 +11,8 @@ import numpy as np
 from msgspec import Struct
 
 from harness.faults import marks
-from harness.faults.history import Membership
 from harness.faults.marks import Average
+from harness.faults.membership import Membership, parse_membership
 
 _BLOCK_BYTES = 4 * marks.BLOCK_SIZE
 
@@ -48,6 +48,8 @@ class DiskSummary(Struct):
     """Snapshots with a valid digest whose content differs from the replayed state."""
     settings: dict = {}
     """Those of the manifest, in which no value is "auto"."""
+    position: tuple[int, int] = (0, 0)
+    """The `Membership.position` of the newest membership on this disk."""
 
 
 def read_checked(path):
@@ -67,11 +69,11 @@ def damage_file(path, damage, generator):
         path.unlink()
 
 
-def list_holders(config, commit):
-    """Returns the directories on this machine that hold the files of a round, whether or not `config` lists them."""
+def list_holders(directory, commit):
+    """Returns the replicas in `directory` that hold the files of a round, whether or not they are members."""
     payload = "aggregate" if commit.round else "snapshot0"
     names = [f"{commit.round:08}.record", f"{commit.round:08}.{commit.attempt}.{payload}"]
-    directories = sorted(config.resolve_path(config.run.data_directory).iterdir())
+    directories = sorted(directory.iterdir())
     return tuple(path.name for path in directories if all((path / "rounds" / name).exists() for name in names))
 
 
@@ -85,12 +87,13 @@ def read_last_position(directory):
 
 
 def read_revoked(directory):
-    return set(json.loads(read_checked(directory / "revoked") or "[]"))
+    return set(json.loads(read_checked(directory / "decisions") or "{}").get("revoked", ()))
 
 
-def _parse_membership(fields):
-    worker_count = sum(count for _, count in fields["site_runs"])
-    return Membership(worker_count, fields["quorum"], tuple(sorted(fields["replicas"])))
+def read_membership_position(directory):
+    """Returns the `Membership.position` of the `membership` file, or (0, 0) if that has none."""
+    accepted = json.loads(read_checked(directory / "membership") or "{}").get("accepted")
+    return parse_membership(accepted["membership"]).position if accepted else (0, 0)
 
 
 def _get_padded_size(spec, alignment):
@@ -165,7 +168,7 @@ def summarize_disk(directory, worker_count):
 
     `worker_count` is that for which the marked model was created.
     """
-    summary = DiskSummary(directory.name, [], [], [])
+    summary = DiskSummary(directory.name, [], [], [], position=read_membership_position(directory))
     replay = None
     replayed_round = -1
     for path in sorted(directory.glob("rounds/*.record")):
@@ -175,6 +178,7 @@ def summarize_disk(directory, worker_count):
         record = json.loads(text)
         commit = record["commit"]
         number = record["commit"]["round"]
+        assert not commit.get("rebased_layers"), "the parser does not replay the calibration of a BatchNorm warm start"
         if number == 0:
             replay = _Replay(record["manifest"])
             summary.settings = record["manifest"]["settings"]
@@ -188,7 +192,7 @@ def summarize_disk(directory, worker_count):
             model_hash=commit["model_hash"],
             trusts={entry[0]: entry[3] for entry in record.get("sealed", [])},
             contributors=record.get("contributors", []),
-            membership=_parse_membership(record["membership"]),
+            membership=parse_membership(record["membership"]),
             previous_replicas=tuple(record.get("previous_replicas", ())),
         )
         if number:
@@ -211,6 +215,7 @@ def summarize_disk(directory, worker_count):
             stored.probe = marks.get_probe(model)
             _check_snapshots(summary, path.with_name(f"{prefix}.snapshot"), replay, number)
         summary.rounds.append(stored)
+        summary.position = max(summary.position, stored.membership.position)
     return summary
 
 

@@ -6,14 +6,14 @@ from harness.faults.archives import complete_archive
 from harness.faults.history import Fault
 from harness.faults.injector import OVERLAP_PREFIX, inject_fault
 from harness.faults.instruments import POINTS
-from harness.faults.lost_state import revoke_worker
+from harness.faults.lost_state import list_single_workers, revoke_worker
 
 FAULTS_AFTER_REVOCATION = ("kill leader", "power loss all at announced", "empty disk on every etcd")
 
 
 def revoke_worker_before_fault(cluster, generator):
     """Revokes a worker, injects a fault that could lose the revocation, and starts that worker again."""
-    name = generator.choice(cluster.get_names("worker"))
+    name = generator.choice(list_single_workers(cluster))
     kind = generator.choice(FAULTS_AFTER_REVOCATION)
     revoke_worker(cluster, name)
     inject_fault(cluster, generator, kind)

@@ -15,6 +15,7 @@ from harness.faults.instruments import Control, install_instruments
 from pullpush.config import Config
 from pullpush.server.process import run_server
 from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
+from pullpush.transport.credentials import HOST_VARIABLE
 
 READ_INTERVAL_SECONDS = 0.15
 
@@ -33,6 +34,8 @@ class Launch:
     train_seconds: float
     is_uniform: bool
     max_worker_count: int
+    host: str | None = None
+    """That of a worker."""
     update_factor: float = 1.0
 
 
@@ -92,6 +95,9 @@ def _run_process(launch, control, memory_file_path):
             assert ctypes.CDLL(None).setns(namespace.fileno(), _CLONE_NEWNET) == 0
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     random.seed()
+    os.environ["XDG_STATE_HOME"] = str(launch.cluster_file.with_name("data"))
+    if launch.host:
+        os.environ[HOST_VARIABLE] = launch.host
     config = Config.load(launch.cluster_file)
     role, index = launch.name.split("-")
     with config.resolve_path("logs", f"{launch.name}.log").open("ab") as log:

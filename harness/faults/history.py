@@ -8,17 +8,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-
-class Membership(Struct, frozen=True):
-    worker_count: int
-    quorum: int
-    replicas: tuple[str, ...]
-    """Sorted."""
-
-    @classmethod
-    def from_config(cls, config):
-        replicas = sorted(server.name for server in config.get_servers("replica"))
-        return cls(config.worker_count, config.quorum, tuple(replicas))
+from harness.faults.membership import Membership
 
 
 class Event(Struct, tag=True, kw_only=True, omit_defaults=True):
@@ -26,6 +16,8 @@ class Event(Struct, tag=True, kw_only=True, omit_defaults=True):
     """`worker-3`, `reader-0` or `injector-0`; the same after a restart."""
     time: float = 0.0
     """Unix time at which the event was recorded."""
+    host: str | None = None
+    """The host of a worker, or the one that was revoked. Two hosts can run the same worker index at once."""
 
 
 class Observed(Event):
@@ -85,9 +77,7 @@ class Finished(Event):
 
 
 class Revoked(Event):
-    """`Client.revoke` returned."""
-
-    worker: int
+    """`Client.revoke` returned for `host`."""
 
 
 class Resumed(Event):
@@ -104,10 +94,29 @@ class Resumed(Event):
 
 
 class Configured(Event):
-    """`replica` has a cluster file with this membership from now on."""
+    """The run starts from a cluster file with these `Membership.settings` and this Q."""
 
-    replica: str
+    settings: dict[str, str]
+    quorum: int
+
+
+class Requested(Event):
+    """An operator's `init`, `drain` or `revoke` ended."""
+
+    changes: dict[str, str | None]
+    """The `Membership.settings` that it asked for. None removes one."""
+    outcome: Literal["confirmed", "refused", "unknown"]
+    requested_at: float
+    error: str = ""
+    live_indices: tuple[int, ...] = ()
+    """The workers that were contributing, or empty if another fault makes that uncertain."""
+
+
+class MembershipRead(Event):
+    """`Client.get_membership` returned."""
+
     membership: Membership
+    requested_at: float
 
 
 class ArchiveVerified(Event):
@@ -154,6 +163,8 @@ _DECODER = msgspec.json.Decoder(
     | Revoked
     | Resumed
     | Configured
+    | Requested
+    | MembershipRead
     | ArchiveVerified
     | StatusRead
     | Crashed
@@ -164,13 +175,15 @@ _DECODER = msgspec.json.Decoder(
 class Recorder:
     """Appends one actor's events. A write is one system call, so threads can share it and SIGKILL loses nothing."""
 
-    def __init__(self, directory, actor):
+    def __init__(self, directory, actor, host=None):
         directory.mkdir(parents=True, exist_ok=True)
         self.actor = actor
+        self.host = host
         self._file = (directory / f"{actor}.{time.time_ns()}.{os.getpid()}.jsonl").open("ab", buffering=0)
 
     def record(self, event):
         event.actor = self.actor
+        event.host = event.host or self.host
         event.time = event.time or time.time()
         self._file.write(msgspec.json.encode(event) + b"\n")
 

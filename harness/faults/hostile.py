@@ -8,13 +8,13 @@ import secrets
 import msgspec
 import numpy as np
 
-from harness.floods import open_connection
 from pullpush.algorithm.codec import encode
 from pullpush.concurrency import LoopThread, race
 from pullpush.protocol import routes
 from pullpush.protocol.messages import PROTOCOL_VERSION, ContributionHeader, WorkerReport
 from pullpush.storage.model_state import Slicing
-from pullpush.transport.client import CONTRIBUTION_HEADER, VERSION_HEADER
+from pullpush.transport.client import CONTRIBUTION_HEADER, VERSION_HEADER, WORKER_HEADER
+from pullpush.transport.credentials import Identity, create_tls_context, find_worker_identity
 from pullpush.worker.connection import Connection
 
 BEHAVIORS = {
@@ -39,9 +39,17 @@ BEHAVIORS = {
 async def open_request(config, worker, server_name, path, content_length=0, header=b""):
     """Sends the head of a request as a worker, and yields the streams."""
     fields = f"Host: a\r\nContent-Length: {content_length}\r\n{VERSION_HEADER}: {PROTOCOL_VERSION}"
-    async with open_connection(config, worker, server_name) as (reader, writer):
+    identity = find_worker_identity(config, worker)
+    fields += f"\r\n{WORKER_HEADER}: {worker}" if identity.is_host else ""
+    server = config.servers[server_name]
+    server_name = Identity(server.role, server.name).dns_name
+    context = create_tls_context(config, identity)
+    reader, writer = await asyncio.open_connection(server.host, server.port, ssl=context, server_hostname=server_name)
+    try:
         writer.write(f"POST {path} HTTP/1.1\r\n{fields}\r\n{CONTRIBUTION_HEADER}: ".encode() + header + b"\r\n\r\n")
         yield reader, writer
+    finally:
+        writer.transport.abort()
 
 
 async def read_reply(reader):

@@ -6,6 +6,7 @@ import time
 from harness.faults.catalog import KINDS
 from harness.faults.checker import is_cause_named
 from harness.faults.history import Fault, StatusRead
+from harness.faults.worker_changes import wait_for_quorum
 from pullpush import Client
 
 OVERLAP_PREFIX = "overlapping: "
@@ -27,9 +28,7 @@ def _hold_fault(cluster, generator, name, *, is_overlapping):
             if kind.blocks in _OUTAGES and not is_overlapping:
                 fault.outage = kind.blocks
                 fault.started_at = time.time()
-            cluster.held_fault_count += 1
             yield
-            cluster.held_fault_count -= 1
             fault.time = time.time()
     finally:
         cluster.recorder.record(fault)
@@ -47,6 +46,7 @@ def _wait_for_recovery(cluster):
     cluster.run_deferred_steps()
     cluster.wait_for_rounds(2)
     cluster.wait_until_healthy()
+    wait_for_quorum(cluster)
 
 
 def _wait_until_absent_replica_is_named(cluster):
@@ -85,6 +85,7 @@ def inject_overlapping_faults(cluster, generator, names):
     """Injects faults a moment apart and heals them in random order. Only the first may need a healthy cluster."""
     _prepare_faults(cluster, generator, names)
     stacks = []
+    cluster.has_other_faults = True
     for name in names:
         stacks.append(contextlib.ExitStack())
         stacks[-1].enter_context(_hold_fault(cluster, generator, name, is_overlapping=True))
@@ -93,3 +94,4 @@ def inject_overlapping_faults(cluster, generator, names):
         time.sleep(generator.uniform(0, 2))
         stack.close()
     _wait_for_recovery(cluster)
+    cluster.has_other_faults = False

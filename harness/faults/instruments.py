@@ -18,7 +18,9 @@ from pullpush.server.commit_log.etcd import EtcdLog
 from pullpush.server.coordinator import leader, pacing
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.recovery import RunState
+from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.membership_register import MembershipRegister
 from pullpush.storage.store import Store
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.downloader import Downloader
@@ -50,6 +52,17 @@ POINTS = {
     },
 }
 """The points that every round passes, by role. At `streaming`, a reply has sent its first chunk."""
+MEMBERSHIP_POINTS = {
+    "coordinator": {
+        "proposing": ("before", Term, "_store_membership"),
+        "proposed": ("after", Term, "_store_membership"),
+    },
+    "replica": {
+        "accepting": ("before", MembershipRegister, "store_state"),
+        "accepted": ("after", MembershipRegister, "store_state"),
+    },
+}
+"""The points that every change of the membership passes."""
 
 # Two unused permission bits tell what a power loss would keep. They follow the inode through renames and copies.
 _CONTENT_SYNCED = stat.S_IXUSR
@@ -69,7 +82,7 @@ class Control(ctypes.Structure):
 
 
 def install_instruments(role, control):
-    for name, (position, owner, attribute) in POINTS.get(role, {}).items():
+    for name, (position, owner, attribute) in (POINTS.get(role, {}) | MEMBERSHIP_POINTS.get(role, {})).items():
         _add_point(control, name, position, owner, attribute)
     read_monotonic_clock = time.monotonic
     read_wall_clock = time.time
@@ -148,7 +161,8 @@ def _track_synced_files(control):
         if os.path.exists(target):
             add_mode(source, os.stat(target).st_mode & _NAME_SYNCED)
         replace(source, target)
-        renamed.get(os.path.dirname(target), set()).add(os.fspath(target))
+        resolved_target = os.path.realpath(target)
+        renamed.get(os.path.dirname(resolved_target), set()).add(resolved_target)
 
     os.fsync = track_fsync
     os.replace = track_replace
@@ -162,3 +176,5 @@ def drop_unsynced_writes(directory):
             path.unlink()
         elif not mode & _CONTENT_SYNCED:
             os.truncate(path, 0)
+    if (path := directory / "membership").exists() and not path.stat().st_mode & _CONTENT_SYNCED:
+        os.truncate(path, 0)

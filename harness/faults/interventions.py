@@ -2,9 +2,9 @@
 
 import time
 
-from harness.faults.cluster_processes import copy_disk
 from harness.faults.disk import read_last_position
 from harness.faults.history import Answered, Crashed, Observed, Resumed
+from harness.faults.host_directories import copy_disk
 from harness.faults.lost_state import get_hosts, lose_disks
 from pullpush.launcher.etcd.member import request_reset
 

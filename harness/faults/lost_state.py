@@ -1,12 +1,10 @@
-"""Faults in which servers return with less than they had. None loses every copy of a confirmed round or revocation."""
+"""Faults in which servers return with less than they had. None loses every copy of a confirmed round or change."""
 
 import itertools
 import math
 import time
 
-from harness.faults.disk import read_last_position, read_revoked
-from harness.faults.history import Revoked
-from pullpush import Client
+from harness.faults.disk import read_last_position, read_membership_position, read_revoked
 
 LAG_SECONDS = 2.0
 """How long the run goes on without the replicas that are to fall behind."""
@@ -45,9 +43,10 @@ def _list_redundant_replicas(cluster, generator):
     kept_names = {min(sufficient_names, key=positions.get, default=max(intact_positions, key=positions.get))}
     if not sufficient_names:
         kept_names.add(max(names, key=positions.get))
-    revoked_counts = {name: len(read_revoked(directories[name])) for name in names}
-    if max(revoked_counts.values()) > max(map(revoked_counts.get, kept_names)):
-        kept_names.add(max(names, key=revoked_counts.get))
+    for read_progress in (lambda directory: len(read_revoked(directory)), read_membership_position):
+        progress = {name: read_progress(directories[name]) for name in names}
+        if max(progress.values()) > max(map(progress.get, kept_names)):
+            kept_names.add(max(names, key=progress.get))
     return [name for name in names if name not in kept_names]
 
 
@@ -136,18 +135,24 @@ def resume_leader_behind_replicas(cluster, generator):
     cluster.start(*standbys)
 
 
+def list_single_workers(cluster):
+    """Returns the workers that have a host to themselves."""
+    hosts = cluster.config.worker_hosts
+    names = [f"worker-{index}" for index, host in enumerate(hosts) if hosts.count(host) == 1]
+    return [name for name in names if name not in cluster.inactive_workers]
+
+
 def revoke_worker(cluster, name):
-    index = int(name.removeprefix("worker-"))
-    with Client(cluster.config.path) as client:
-        client.revoke(index)
-    cluster.recorder.record(Revoked(worker=index))
-    cluster.revoked.add(name)
+    """Revokes the host of one of `list_single_workers`."""
+    event = cluster.operator.revoke_hosts([cluster.processes[name].launch.host])
+    assert event.outcome == "confirmed", event
+    cluster.inactive_workers.add(name)
 
 
 def lose_log_after_revocation(disk, cluster, generator):
     """No record names the revocation yet when the log is lost. A run revokes one worker only, to keep its quorum."""
     workers = cluster.get_names("worker")
-    revoked = min(cluster.revoked, default=generator.choice(workers))
+    revoked = min(cluster.inactive_workers, default=generator.choice(list_single_workers(cluster)))
     members = cluster.get_names("etcd")
     coordinators = cluster.get_names("coordinator")
     cluster.pause(*workers)

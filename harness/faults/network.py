@@ -19,7 +19,7 @@ def _run_command(command, prefix=()):
 
 
 class Network:
-    """Site i has the address 10.0.i.2. This process reaches every site through any partition."""
+    """Site i has 10.0.i.2 in the subnet 10.0.i.0/24. This process reaches every site through any partition."""
 
     def __init__(self, sites):
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
@@ -50,6 +50,12 @@ class Network:
     def get_command_prefix(self, site):
         return ["nsenter", f"--net={self.get_namespace_path(site)}"]
 
+    def add_address(self, site, number):
+        """Returns a further address of `site`, which ends in `number`."""
+        address = f"{self.hosts[site].rpartition('.')[0]}.{number}"
+        _run_command(f"ip address add {address}/24 dev uplink", self.get_command_prefix(site))
+        return address
+
     def close(self):
         for holder in self._holders.values():
             holder.kill()
@@ -59,7 +65,7 @@ class Network:
         """Drops what the sites in `sources` send to those in `targets`, and by default also the reverse."""
         pairs = list(itertools.product(sources, targets))
         pairs += [] if is_one_way else [pair[::-1] for pair in pairs]
-        rules = [f"from {self.hosts[source]} to {self.hosts[target]} blackhole" for source, target in pairs]
+        rules = [f"from {self.hosts[source]}/24 to {self.hosts[target]}/24 blackhole" for source, target in pairs]
         subprocess.run(
             ["ip", "-batch", "-"], input="\n".join(f"rule add {rule}" for rule in rules), text=True, check=True
         )

@@ -13,7 +13,7 @@ from pullpush.launcher.local.ports import LOOPBACK
 
 
 class Proxy:
-    """Writes `cluster_file`, in which the servers `names` are behind proxies.
+    """Writes `cluster_file`, in which the servers `names` are behind proxies. Their `revision` keeps them there.
 
     Connections are cut after `idle_seconds` without data, or at each chunk sent to a server with `cut_probability`.
     Data from the servers is held back once `download_budget` bytes have passed.
@@ -27,7 +27,7 @@ class Proxy:
         self._thread = LoopThread()
         self._listeners = []
         servers = tuple(
-            msgspec.structs.replace(server, port=self._thread.run(self._listen(server.port)))
+            msgspec.structs.replace(server, port=self._thread.run(self._listen(server.port)), revision=1)
             if name in names
             else server
             for name, server in config.servers.items()

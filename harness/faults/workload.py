@@ -1,21 +1,27 @@
 """Recorded workers and readers. They use the public interfaces only."""
 
 import contextlib
+import json
+import os
 import random
+import re
 import sys
 import threading
 import time
 import traceback
 import zlib
 
+import msgspec
 import numpy as np
 from safetensors.numpy import load_file
 
 from harness.faults import marks
 from harness.faults.disk import list_holders
-from harness.faults.history import Answered, Crashed, Finished, Observed, Recorder, Sent, StatusRead
-from pullpush import ArrayWorker, Client
+from harness.faults.history import Answered, Crashed, Finished, MembershipRead, Observed, Recorder, Sent, StatusRead
+from harness.faults.membership import parse_membership
+from pullpush import ArrayWorker, Client, load_worker_config
 from pullpush.errors import IntegrityError, RunFailedError, UnavailableError
+from pullpush.transport.credentials import HOST_VARIABLE
 
 LATE_PROBABILITY = 0.01
 DIVERGENCE_PROBABILITY = 0.005
@@ -23,6 +29,7 @@ DIVERGENCE_PROBABILITY = 0.005
 
 def _create_observation(config, source, commit, **fields):
     observed_at = time.time()
+    directory = _find_replica_directory(config)
     return Observed(
         time=observed_at,
         source=source,
@@ -30,13 +37,17 @@ def _create_observation(config, source, commit, **fields):
         model_hash=commit.model_hash,
         attempt=commit.attempt,
         parent_hash=commit.parent_hash,
-        holders=list_holders(config, commit) if _has_local_replicas(config) else None,
+        holders=list_holders(directory, commit) if directory else None,
         **fields,
     )
 
 
-def _has_local_replicas(config):
-    return all(config.get_data_directory(server.name).exists() for server in config.get_servers("replica"))
+def _find_replica_directory(config):
+    """Returns the parent of all replicas' directories, or None if they are on several machines."""
+    if (link := config.resolve_path("replicas")).exists():
+        return link
+    is_local = all(config.get_data_directory(server.name).exists() for server in config.get_servers("replica"))
+    return config.resolve_path(config.run.data_directory) if is_local else None
 
 
 def run_worker(config, history_directory, index, train_seconds, is_uniform, update_factor=1.0, max_worker_count=None):
@@ -46,13 +57,13 @@ def run_worker(config, history_directory, index, train_seconds, is_uniform, upda
     function of the worker and the round, so that two runs commit the same bytes. Each update is multiplied by
     `update_factor`. The marked model is for `max_worker_count` workers, by default those of `config`.
     """
-    recorder = Recorder(history_directory, f"worker-{index}")
+    recorder = Recorder(history_directory, f"worker-{index}", os.environ.get(HOST_VARIABLE))
     try:
         with ArrayWorker(load_file(config.resolve_path(config.run.initial_model)), config.path, index=index) as worker:
             options = train_seconds, is_uniform, update_factor, max_worker_count or config.worker_count
             _run_rounds(worker, recorder, *options)
     except Exception as error:
-        if isinstance(error, RunFailedError) and "revoked" in str(error):
+        if isinstance(error, RunFailedError) and re.search("revoked|drained|has moved", str(error)):
             return
         recorder.record(Crashed(error=traceback.format_exc()))
         if isinstance(error, IntegrityError):  # Without a traceback in the log, since `resume` may explain it.
@@ -133,7 +144,7 @@ def run_archiver(config):
 
 
 def run_reader(config, history_directory, name, interval_seconds):
-    """Polls the head and the status, follows the commits, and rereads models, until it has seen the final round."""
+    """Polls the head, the status and the membership, follows the commits, and rereads models, to the final round."""
     recorder = Recorder(history_directory, name)
     is_finished = threading.Event()
 
@@ -152,6 +163,11 @@ def run_reader(config, history_directory, name, interval_seconds):
         status = client.get_status()
         has_head = status.head is not None
         recorder.record(StatusRead(leader=status.leader, has_head=has_head, state=status.state, reason=status.reason))
+
+    def poll_membership(client):
+        requested_at = time.time()
+        fields = json.loads(msgspec.json.encode(client.get_membership()))
+        recorder.record(MembershipRead(membership=parse_membership(fields), requested_at=requested_at))
 
     def reread_model(client):
         head_round = client.get_head().round
@@ -175,7 +191,14 @@ def run_reader(config, history_directory, name, interval_seconds):
                     recorder.record(Crashed(error=traceback.format_exc()))
                 is_finished.wait(delay_seconds * random.uniform(0.5, 1.5))
 
-    interval_counts = {poll_head: 1, poll_status: 3, poll_head_with_new_client: 5, reread_model: 15, follow_commits: 15}
+    interval_counts = {
+        poll_head: 1,
+        poll_status: 3,
+        poll_membership: 4,
+        poll_head_with_new_client: 5,
+        reread_model: 15,
+        follow_commits: 15,
+    }
     threads = [
         threading.Thread(target=repeat_read, args=(read, count * interval_seconds), daemon=True)
         for read, count in interval_counts.items()
@@ -184,3 +207,14 @@ def run_reader(config, history_directory, name, interval_seconds):
         thread.start()
     for thread in threads:  # Python's executors refuse work once the main thread has ended.
         thread.join()
+
+
+def _run_launched_worker(train_seconds, max_worker_count):
+    """The script that `pullpush workers` runs on a spare."""
+    config = load_worker_config()
+    index = int(os.environ["PULLPUSH_WORKER_INDEX"])
+    run_worker(config, config.resolve_path("history"), index, train_seconds, False, 1.0, max_worker_count)
+
+
+if __name__ == "__main__":
+    _run_launched_worker(float(sys.argv[1]), int(sys.argv[2]))

@@ -17,23 +17,31 @@ from harness.faults.history import (
     Fault,
     Finished,
     HistoryReader,
-    Membership,
     Observed,
     Recorder,
+    Requested,
     Resumed,
-    Revoked,
     Sent,
     StatusRead,
 )
+from harness.faults.membership import Membership, list_changes, list_file_settings
 from pullpush.algorithm.settings import AlgorithmSettings
 
 REPLICAS = ("replica-0", "replica-1", "replica-2")
 FIVE_REPLICAS = (*REPLICAS, "replica-3", "replica-4")
-MEMBERSHIP = Membership(worker_count=3, quorum=2, replicas=REPLICAS)
+HOSTS = ("gpu-0", "gpu-1", "gpu-2")
+
+
+def create_settings(replicas=REPLICAS, hosts=HOSTS, quorum=None):
+    servers = [{"name": name, "role": "replica", "host": "a", "port": 1} for name in replicas]
+    workers = [{"host": host, "site": "a"} for host in hosts]
+    return list_file_settings(
+        {"run": {"quorum": quorum, "takeover_seconds": 15}, "servers": servers, "workers": workers}
+    )
+
+
+MEMBERSHIP = Membership(quorum=2, replicas=REPLICAS, hosts=HOSTS, settings=create_settings())
 CONFIG = SimpleNamespace(
-    worker_count=3,
-    quorum=2,
-    get_servers=lambda role: [SimpleNamespace(name=name) for name in REPLICAS],
     min_local_steps=2,
     run=SimpleNamespace(local_steps=10),
     algorithm=AlgorithmSettings(drift_gain=0.3),
@@ -59,7 +67,7 @@ class History:
             DiskSummary(f"replica-{index}", list(map(self._create_stored_round, range(4))), [], [])
             for index in range(3)
         ]
-        self.events = [Configured(replica=name, membership=MEMBERSHIP, time=-1) for name in REPLICAS]
+        self.events = [Configured(settings=MEMBERSHIP.settings, quorum=2, time=-1)]
         self.sent = {}
         self.answered = {}
         for number in range(4):
@@ -75,6 +83,7 @@ class History:
                 self.sent[number, worker] = Sent(
                     **identity,
                     parent_hash=f"hash{number - 1}",
+                    host=HOSTS[worker],
                     steps=10,
                     start_probe=[number - 1],
                     time=10 * number - 5,
@@ -105,11 +114,19 @@ class History:
             for name, value in fields.items():
                 setattr(disk.rounds[number], name, value)
 
-    def change_membership(self, proposers=REPLICAS[:2], proposed_at=25, **fields):
-        """Round 3 adopts `fields`, which the cluster files of `proposers` have from `proposed_at` on."""
-        membership = replace(MEMBERSHIP, **fields)
+    def request(self, changes, outcome="confirmed", time=22, **fields):
+        self.add(Requested(changes=changes, outcome=outcome, requested_at=time - 1, time=time, **fields))
+
+    def change_membership(self, outcome="confirmed", changes=None, **fields):
+        """Round 3 has version 1, with `fields` and the settings `changes`. The request for it ends with `outcome`."""
+        settings = create_settings(fields.get("replicas", REPLICAS)) | (changes or {})
+        membership = replace(MEMBERSHIP, position=(0, 1), settings=settings, **fields)
         self.change_stored(3, membership=membership, previous_replicas=REPLICAS if "replicas" in fields else ())
-        self.add(*(Configured(replica=name, membership=membership, time=proposed_at) for name in proposers))
+        for disk in self.disks:
+            disk.position = membership.position
+        if outcome:
+            self.request(list_changes(MEMBERSHIP.settings, settings), outcome)
+        return membership
 
     def see_changed_replicas(self, replicas, holders):
         """Round 3 changes the replicas, and is first seen on `holders`."""
@@ -140,16 +157,6 @@ class History:
     def find_violations(self, clock_error_seconds=0.0):
         events = [*self.events, *self.sent.values(), *self.answered.values()]
         return find_violations(Evidence(self.config, events, self.disks, clock_error_seconds))
-
-
-def adopt_reverted_quorum(history):
-    history.change_membership(proposed_at=1, quorum=1)
-    history.add(Configured(replica="replica-0", membership=MEMBERSHIP, time=2))
-
-
-def omit_previous_replicas(history):
-    history.change_membership(replicas=REPLICAS[:2])
-    history.change_stored(3, previous_replicas=())
 
 
 def keep_round_on_removed_replica(history):
@@ -223,7 +230,7 @@ BAD_HISTORIES = {
             setattr(history.sent[2, 1], "parent_hash", "other"),
         ],
         "has 1 workers, but an update of 1": lambda history: history.change_stored(
-            2, membership=replace(MEMBERSHIP, worker_count=1)
+            2, membership=replace(MEMBERSHIP, hosts=HOSTS[:1])
         ),
         "reported as included": lambda history: setattr(history.answered[2, 2], "is_included", True),
     },
@@ -240,7 +247,6 @@ BAD_HISTORIES = {
         "advanced its drift": lambda history: setattr(history.answered[2, 2], "has_advanced_correction", True),
     },
     "check_drift_gain": {"gain by 2.000": lambda history: setattr(history.answered[2, 1], "correction_step", -0.3)},
-    "check_revocation": {"after its revocation": lambda history: history.add(Revoked(worker=1, time=24))},
     "check_resumption": {
         "that answered had round 3": lambda history: history.resume(stored_round=3),
         "round 3 is not intact in diverged": lambda history: history.resume().rounds.pop(),
@@ -255,18 +261,6 @@ BAD_HISTORIES = {
         "before the resume from round 2: round 3 contains 1 updates": lambda history: (
             history.resume().rounds[3].marks.pop(1)
         ),
-    },
-    "check_membership": {
-        "2 of its parent's 3 workers": lambda history: history.change_membership(worker_count=2),
-        "sets worker_count to 4": lambda history: history.change_membership(proposers=(), worker_count=4),
-        "files of ['replica-0'] had": lambda history: history.change_membership(proposers=REPLICAS[:1], quorum=1),
-        "files of ['replica-1'] had": adopt_reverted_quorum,
-        "files of [] had": lambda history: history.change_membership(proposed_at=31, quorum=1),
-        "sets replicas to": lambda history: history.change_membership(FIVE_REPLICAS[2:], replicas=FIVE_REPLICAS),
-        "round 0 sets quorum": lambda history: history.change_stored(0, membership=replace(MEMBERSHIP, quorum=1)),
-        "lack a majority of": lambda history: history.change_membership(replicas=REPLICAS[:1]),
-        "names the previous replicas ()": omit_previous_replicas,
-        "on different disks": lambda history: history.change_stored(2, 1, membership=replace(MEMBERSHIP, quorum=1)),
     },
     "check_archives": {
         "verify accepted": lambda history: history.add(ArchiveVerified(defects=["round 2"], is_complete=False)),
@@ -288,7 +282,7 @@ BAD_HISTORIES = {
         "IntegrityError": lambda history: history.resume(rejoined_at=24.2),
         "KeyError": lambda history: [history.resume(), history.add(Crashed(error="KeyError", time=24.5))],
     },
-    "check_coverage": {"0 readers": lambda history: history.events.clear()},
+    "check_coverage": {"0 readers": lambda history: setattr(history, "events", history.events[:1])},
 }
 
 
@@ -306,7 +300,7 @@ def test_correct_history_passes():
     history.change_stored(2, traces=[(1, 0)])
     history.answered[2, 1].correction_step = -0.15
     history.disks[2].rounds.clear()
-    history.add(Revoked(worker=1, time=26), Finished(round=3, time=31))
+    history.add(Finished(round=3, time=31))
     history.add(create_outage(16, 24), StatusRead(time=23, state="paused", reason="waiting for replica-0"))
     assert history.find_violations() == {}
 
@@ -361,8 +355,10 @@ def test_previous_drift_factor_is_accepted_only_in_the_round_that_adds_workers(r
     history = History()
     algorithm = replace(CONFIG.algorithm, byzantine_fraction=0.25, max_shard_weight=1.25)
     history.config = SimpleNamespace(**vars(CONFIG) | {"algorithm": algorithm, "shard_sizes": [3, 3, 3] + [1] * 40})
+    hosts = [f"gpu-{index}" for index in range(43)]
+    membership = replace(MEMBERSHIP, position=(0, 1), hosts=tuple(hosts), settings=create_settings(hosts=hosts))
     for number in (2, 3):
-        history.change_stored(number, membership=replace(MEMBERSHIP, worker_count=43))
+        history.change_stored(number, membership=membership)
     history.answered[round_number, 1].correction_step = -0.15
     assert ("check_drift_gain" not in history.find_violations()) == is_accepted
 

@@ -6,7 +6,7 @@ import random
 import msgspec
 import pytest
 
-from harness.faults.catalog import HOSTILE_PREFIX, KINDS
+from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
 from harness.faults.ending import finish_run_under_power_loss, revoke_worker_before_fault
@@ -39,7 +39,6 @@ PLANS = {
         "cluster file aggregator: stale",
         "cluster file reader: one replica",
     ],
-    "membership": ["added replicas", "replaced replicas", "removed replicas", "changed quorum"],
     "resume": ["resume without the newest rounds"] * 2,
     "lost record": ["unconfirmed record lost"],
     "reset": ["reset-etcd with paused members", "reset-etcd with killed members"],
@@ -48,8 +47,13 @@ PLANS = {
 }
 LOST_STATE_GROUPS = {
     "hosts": ["revocation and old log", "damaged archive", "empty disk on most hosts", "pause aggregator"],
-    "replicas": ["added replicas", "old log and old replica", "cluster file coordinator: lower quorum", "kill worker"],
-    "late change": ["empty disk on most hosts", "replaced replicas", "pause coordinator", "kill worker"],
+    "replicas": [
+        "membership: added replicas",
+        "old log and old replica",
+        "cluster file coordinator: lower quorum",
+        "kill worker",
+    ],
+    "late change": ["empty disk on most hosts", "membership: replaced replicas", "pause coordinator", "kill worker"],
 }
 CONFIGURATIONS = {
     "sqlite": {"use_etcd": False},
@@ -112,9 +116,9 @@ def test_shard_weights_and_gain_factors_hold_under_faults(tmp_path):
 
 def test_promises_hold_when_workers_are_added_during_faults(tmp_path):
     generator = random.Random(0)
-    with FaultCluster(tmp_path, spare_worker_count=4, shard_sizes=UNEQUAL_SHARD_SIZES) as cluster:
+    with FaultCluster(tmp_path, added_worker_count=4, shard_sizes=UNEQUAL_SHARD_SIZES) as cluster:
         cluster.start_all()
-        inject_overlapping_faults(cluster, generator, ["kill leader", "added workers", "restart replica"])
+        inject_overlapping_faults(cluster, generator, ["kill leader", ADDED_WORKERS, "restart replica"])
         inject_fault(cluster, generator, "power loss all at logged")
         evidence = cluster.collect_evidence()
     assert find_violations(evidence) == {}

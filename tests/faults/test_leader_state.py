@@ -14,7 +14,7 @@ from pullpush import Client, UnavailableError, save_model
 from pullpush.protocol import routes
 from pullpush.storage.model_file import load_model
 from pullpush.transport.client import Transport
-from pullpush.transport.credentials import Identity
+from pullpush.transport.credentials import find_worker_identity
 
 
 def wait_for_status(cluster, client, predicate, description):
@@ -39,10 +39,8 @@ def test_raised_quorum_survives_the_loss_of_a_host_that_had_the_new_file(tmp_pat
     ):
         cluster.start_all()
         pause_run(cluster)
-        original = cluster.config.document
-        cluster.give_cluster_file(original, "replica-2")
         cluster.kill("replica-2")
-        cluster.save_cluster_file(replace_quorum(original, 4))
+        cluster.submit_edit(lambda document: replace_quorum(document, 4))
         wait_for_status(cluster, client, lambda status: status.quorum == 4, "the new quorum is in force")
         cluster.start("replica-2")
         cluster.wait_for_replicas()
@@ -63,6 +61,7 @@ def revoke_worker_on_one_replica(cluster, client):
     client.revoke(3)
     cluster.kill(*cluster.get_names())
     cluster.remove_disk("replica-0")
+    cluster.processes["replica-0"].clear_volatile_state()
     for path in cluster.config.resolve_path("data").glob("log.sqlite*"):
         path.unlink()
     cluster.start("replica-0", "replica-1", *cluster.get_names("coordinator", "aggregator"))
@@ -86,7 +85,8 @@ def test_leader_adopts_a_revocation_that_returns_with_a_replica(tmp_path):
         Client(cluster.config.path) as client,
     ):
         revoke_worker_on_one_replica(cluster, client)
-        (cluster.config.credentials_directory / "worker-3.revoked").unlink()  # As on another operator's machine.
+        (cluster.config.credentials_directory / "host-gpu-d0.revoked").unlink()  # As on another operator's machine.
+        cluster.config.document.save(cluster.config.path)
         cluster.resume_run()
         assert wait_for_status(cluster, client, bool, "a coordinator leads").revoked == []
         cluster.start("replica-2")
@@ -94,7 +94,7 @@ def test_leader_adopts_a_revocation_that_returns_with_a_replica(tmp_path):
 
 
 async def join_run(config):
-    transport = Transport(config, Identity("worker", "0"))
+    transport = Transport(config, find_worker_identity(config, 0))
     try:
         while True:
             with contextlib.suppress(UnavailableError):

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
-from harness.faults.cluster_files import remove_servers, replace_quorum
+from harness.faults.cluster_files import add_servers, remove_servers, replace_quorum
 from harness.faults.history import StatusRead
+from harness.faults.server_changes import add_replicas, start_new_processes
 from pullpush import Client, UnavailableError
 from pullpush.storage.store import Store
 
@@ -44,7 +45,7 @@ def test_one_coordinators_file_does_not_lower_the_quorum(tmp_path, change, is_fi
         if change == "lower quorum":
             document = replace_quorum(document, 2)
         else:
-            document = replace(document, workers=document.workers[:1])
+            document = replace(document, workers=document.workers[:2])
         if not is_first_leader:
             cluster.start_all()
             cluster.kill(*cluster.get_names("coordinator"))
@@ -62,9 +63,10 @@ def test_run_keeps_its_workers_when_every_servers_file_loses_some(tmp_path):
         servers = cluster.get_names("coordinator", "aggregator", "replica")
         cluster.kill(*servers)
         document = cluster.config.document
-        cluster.give_cluster_file(replace(document, workers=document.workers[:1]), *servers)
+        cluster.give_cluster_file(replace(document, workers=document.workers[:2]), *servers)
         cluster.start_all()
-        assert "has 3 of the run's 12 workers" in client.get_status().membership_problem
+        cluster.wait_until(lambda: "is ignored" in (client.get_status().membership_problem or ""), "status says why")
+        assert client.get_status().worker_count == 12
         assert find_violations(cluster.collect_evidence()) == {}
 
 
@@ -72,26 +74,17 @@ def test_lower_quorum_in_the_cluster_file_ends_a_pause(tmp_path):
     with FaultCluster(tmp_path) as cluster, Client(cluster.config.path) as client:
         cluster.start_all()
         pause_with_three_workers(cluster)
-        cluster.save_cluster_file(replace_quorum(cluster.config.document, 3))
+        cluster.submit_edit(lambda document: replace_quorum(document, 3))
         record = wait_for_record(cluster, client, lambda head: head.quorum == 3)
         assert record.membership.quorum == 3
 
 
 def test_added_replicas_count_for_a_coordinator_and_a_client_that_missed_them(tmp_path):
-    with FaultCluster(tmp_path, replica_count=5) as cluster:
-        document = cluster.config.document
-        added = ["replica-3", "replica-4"]
-        old_document = remove_servers(document, *added)
-        cluster.give_cluster_file(old_document, "coordinator-0")
-        cluster.give_cluster_file(document, *cluster.get_names("worker", "reader"))
-        cluster.save_cluster_file(old_document)
-        cluster.start(*set(cluster.processes) - {*added, "coordinator-0"})
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start(*set(cluster.processes) - {"coordinator-0"})
         cluster.wait_for_rounds(3)
+        added = add_replicas(cluster, "d", "a")
         with Client(cluster.config.path) as client:
-            cluster.save_cluster_file(document)
-            cluster.start(*added)
-            wait_for_record(cluster, client, lambda head: len(head.membership.replicas) == 5)
-            cluster.wait_for_rounds(2)
             changes = [record for record in client.get_records() if record.previous_replicas]
         assert [record.previous_replicas for record in changes] == [("replica-0", "replica-1", "replica-2")]
         cluster.kill("coordinator-1", "coordinator-2", "replica-2", *added)
@@ -111,34 +104,33 @@ def test_added_replicas_count_for_a_coordinator_and_a_client_that_missed_them(tm
 
 
 def test_editing_three_replicas_to_one_is_refused(tmp_path):
-    with FaultCluster(tmp_path) as cluster:
+    with FaultCluster(tmp_path) as cluster, Client(cluster.config.path) as client:
         cluster.start_all()
-        document = cluster.config.document
-        original_path = cluster.config.resolve_path("original.toml")
-        document.save(original_path)
-        edited = remove_servers(document, "replica-1", "replica-2")
-        names = cluster.get_names("coordinator", "aggregator", "replica", "worker", "reader")
-        cluster.give_cluster_file(edited, *names)
-        wait_for_pause(cluster, "replica-1 is not in")
-        with Client(original_path) as client:
-            assert len(client.get_head().membership.replicas) == 3
-        cluster.give_cluster_file(document, *names)
+        edited = remove_servers(cluster.config.document, "replica-1", "replica-2")
+        assert "keeps no majority" in cluster.operator.submit_file(edited).error
+        cluster.give_cluster_file(
+            edited, *cluster.get_names("coordinator", "aggregator", "replica", "worker", "reader")
+        )
+        cluster.wait_until(lambda: client.get_status().membership_problem, "the leader has seen the edited files")
         cluster.wait_for_rounds(3)
+        assert len(client.get_head().membership.replicas) == 3
+        cluster.kill("replica-1", "replica-2")
+        wait_for_pause(cluster, "replica")
+        for name in ("replica-1", "replica-2"):
+            cluster.restore_cluster_file(name)
+        cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}
 
 
 def test_replica_is_replaced_by_one_with_another_name(tmp_path):
-    with FaultCluster(tmp_path, replica_count=4, use_etcd=False) as cluster:
-        document = cluster.config.document
-        remove_servers(document, "replica-3").save(cluster.config.path)
-        cluster.start(*set(cluster.processes) - {"replica-3"})
-        cluster.wait_for_rounds(3)
+    with FaultCluster(tmp_path, use_etcd=False) as cluster, Client(cluster.config.path) as client:
+        cluster.start_all()
         cluster.kill("replica-2")
-        remove_servers(document, "replica-2").save(cluster.config.path)
-        cluster.start("replica-3")
-        with Client(cluster.config.path) as client:
-            wait_for_record(cluster, client, lambda head: "replica-3" in head.membership.replicas)
-            cluster.wait_for_rounds(2)
-            cluster.kill("replica-0")
-            cluster.wait_for_rounds(3)
-            assert len(list(client.verify())) > 8
+        added = cluster.create_replica("d")
+        cluster.submit_edit(lambda document: add_servers(remove_servers(document, "replica-2"), added))
+        start_new_processes(cluster, added.name)
+        wait_for_record(cluster, client, lambda head: added.name in head.membership.replicas)
+        cluster.wait_for_rounds(2)
+        cluster.kill("replica-0")
+        cluster.wait_for_rounds(3)
+        assert len(list(client.verify())) > 8

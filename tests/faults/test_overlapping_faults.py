@@ -3,11 +3,14 @@
 import asyncio
 import socket
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from harness.faults.cluster import FaultCluster
 from harness.faults.cluster_files import remove_servers, replace_quorum
+from harness.faults.server_changes import start_new_processes
+from harness.faults.worker_changes import append_workers
 from pullpush import Client
 from pullpush.server.commit_log.sqlite import SqliteLog
 from tests.faults.test_leader_state import pause_run, wait_for_status
@@ -16,7 +19,7 @@ from tests.faults.test_membership import wait_for_pause
 
 @pytest.fixture
 def cluster(tmp_path):
-    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, spare_worker_count=4, quorum=2) as cluster:
+    with FaultCluster(tmp_path, use_etcd=False, workers_per_site=1, added_worker_count=4, quorum=2) as cluster:
         cluster.start_all()
         yield cluster
 
@@ -44,15 +47,15 @@ def test_uploads_of_workers_added_during_a_sealed_round_count(cluster, client):
     """HANG-139"""
     cluster.kill("aggregator-3")
     cluster.wait_for_rounds(2)
-    controls = [cluster.processes[name].control for name in cluster.get_names("replica")]
     cluster.stop_at_point("coordinator-0", "sealed")
-    for control in controls:
-        control.is_disk_full = True
+    for name in cluster.get_names("replica"):  # They can still store a membership, but no aggregate.
+        psutil.Process(cluster.processes[name].pid).rlimit(psutil.RLIMIT_FSIZE, (100_000, 100_000))
     cluster.start("coordinator-0")
     status = wait_for_status(cluster, client, lambda status: status.contribution_count == 4, "all workers deliver")
-    names = cluster.add_workers([1] * 4)
+    names = append_workers(cluster, [1] * 4)
     wait_for_status(cluster, client, lambda status: status.worker_count == 8, "the leader admits the added workers")
-    cluster.start("aggregator-3", *names)  # Its link causes the announcement that carries the new membership.
+    cluster.start("aggregator-3")
+    start_new_processes(cluster, *names)
     wait_for_status(cluster, client, lambda status: status.contribution_count == 8, "the added workers deliver")
     assert client.get_head().round == status.head.round
 
@@ -66,7 +69,7 @@ def test_leader_copies_a_revocation_into_an_empty_log(cluster, client):
         path.unlink()
     cluster.start(*cluster.get_names("replica", "coordinator"))
     wait_for_status(cluster, client, bool, "a coordinator leads")
-    assert asyncio.run(SqliteLog(cluster.config.resolve_path("data", "log.sqlite")).read_revoked()) == {3}
+    assert asyncio.run(SqliteLog(cluster.config.resolve_path("data", "log.sqlite")).read_revoked()) == {"gpu-d0"}
 
 
 def test_sealed_replica_change_ends_when_the_edit_is_reverted(cluster, client):
@@ -74,13 +77,13 @@ def test_sealed_replica_change_ends_when_the_edit_is_reverted(cluster, client):
     pause_run(cluster)
     cluster.wait_for_replicas()
     document = cluster.config.document
-    cluster.save_cluster_file(replace_quorum(remove_servers(document, "replica-2"), 3))
+    cluster.submit_edit(lambda _: replace_quorum(remove_servers(document, "replica-2"), 3))
     wait_for_status(cluster, client, lambda status: status.quorum == 3, "the leader adopts the edit")
     cluster.processes["replica-1"].control.is_disk_full = True
     cluster.start(*cluster.get_names("worker"))
     wait_for_pause(cluster, "cannot write")
     cluster.kill("replica-1")
-    cluster.save_cluster_file(document)
+    cluster.submit_edit(lambda _: document)
     cluster.wait_for_rounds(3)
     assert len(client.get_head().membership.replicas) == 3
 
@@ -90,7 +93,7 @@ def test_leader_that_no_worker_reaches_yields_to_the_standby_that_they_reach(tmp
     with FaultCluster(tmp_path, workers_per_site=1) as cluster, socket.socket() as closed_socket:
         closed_socket.bind(("127.0.0.1", 0))
         servers = tuple(
-            replace(spec, port=closed_socket.getsockname()[1], host=f"127.0.0.{int(name[-1]) + 1}")
+            replace(spec, port=closed_socket.getsockname()[1], host=f"127.0.0.{int(name[-1]) + 1}", revision=1)
             if name in ("coordinator-0", "coordinator-1")
             else spec
             for name, spec in cluster.config.servers.items()
