@@ -10,6 +10,7 @@ from pullpush.algorithm.settings import Rule
 from pullpush.cli.options import (
     AllowEarlyExit,
     AsJson,
+    BatchNormStart,
     ClusterFilePath,
     Command,
     FinishBy,
@@ -41,6 +42,7 @@ def init(
     seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Of the data order; by default 0.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
+    batch_norm_start: BatchNormStart = None,
     template: Annotated[Path | None, create_path_option("An earlier run's cluster file to take the rest from.")] = None,
     resume: Resume = False,
     as_json: AsJson = False,
@@ -64,6 +66,7 @@ def init(
         template,
         seed=seed,
         spares=spares,
+        batch_norm_start=batch_norm_start,
     )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model, resume=resume)
