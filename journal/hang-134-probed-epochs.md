@@ -21,3 +21,5 @@ that is suspended in the `with` block of a `threading` or `multiprocessing` lock
 **Open.** It cannot see a file lock, or one that the epoch has acquired by a call. Opening no second epoch after any pending `with` or `finally` would replay every stream that stores its open file.
 
 **Test.** `test_restart_*` in tests/pytorch/test_batches.py. The cases with a file lock are expected to fail.
+
+**Closed in 0.3.0.** The probes are gone: a loader is [positioned exactly or refused](data-order.md). tests/pytorch/test_data_order.py has the cases.

@@ -12,3 +12,5 @@ A stream that reads a stored generator inside `contextlib.closing` ended a resta
 **Open.** Such an epoch blocks the next if it holds a lock that the worker [cannot see](hang-134-probed-epochs.md), as in 0.2.1.
 
 **Test.** `test_restart_does_not_run_the_cleanup_*` in `tests/pytorch/test_batches.py`.
+
+**Closed in 0.3.0.** The probes are gone: a loader is [positioned exactly or refused](data-order.md). tests/pytorch/test_data_order.py has the cases.

@@ -39,3 +39,5 @@ A function or a decay factor stays uncompared between different initial rates. T
 2. Both run `lambda step: 1 - step / own_length`, with lengths that differ by mistake.
 
 `test_worker_with_another_initial_rate_and_another_function_is_outvoted` is expected to fail.
+
+**Closed in 0.3.0** by the [comparison of whole schedules, and the refusal of added groups](schedule-agreement.md).

@@ -37,3 +37,5 @@ Skipping loads the batches, so a pass over a stream ends after 30 s, possibly be
 ## Test
 
 tests/pytorch/test_batches.py.
+
+**Closed in 0.3.0.** The probes are gone: a loader is [positioned exactly or refused](data-order.md). tests/pytorch/test_data_order.py has the cases.

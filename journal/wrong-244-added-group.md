@@ -14,3 +14,5 @@ its stored ratio to the others. It does not if the script's rate has changed, bo
 **Open.** Without the file, the worker cannot know when the others added the group.
 
 **Test.** tests/pytorch/test_added_groups.py. Its torch scheduler on a replaced host is expected to fail.
+
+**Closed in 0.3.0** by the [comparison of whole schedules, and the refusal of added groups](schedule-agreement.md).

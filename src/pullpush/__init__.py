@@ -13,12 +13,14 @@ if TYPE_CHECKING:
     from pullpush.storage.model_file import save_model
     from pullpush.worker.array_worker import ArrayWorker
     from pullpush.worker.environment import load_worker_config
+    from pullpush.worker.state import CarriedState
     from pullpush.worker.torch.loss import AdjustedLoss
     from pullpush.worker.torch.worker import Worker
 
 __all__ = [
     "AdjustedLoss",
     "ArrayWorker",
+    "CarriedState",
     "Client",
     "ConfigError",
     "IntegrityError",
@@ -37,6 +39,7 @@ atexit.register(record_exit)
 _MODULES = {
     "AdjustedLoss": "worker.torch.loss",
     "ArrayWorker": "worker.array_worker",
+    "CarriedState": "worker.state",
     "Client": "client",
     "Worker": "worker.torch.worker",
     "evaluate_commits": "inspection.evaluator",

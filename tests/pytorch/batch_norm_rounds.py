@@ -3,7 +3,7 @@
 import copy
 
 from pullpush.protocol.batch_norm import BatchNormState
-from pullpush.worker.array_worker import Round
+from pullpush.worker.round_arrays import Round
 
 
 def create_round(number, local_steps, *, outer_momentum=0.0, is_last=False, **state):

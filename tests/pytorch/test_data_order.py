@@ -44,7 +44,9 @@ def read_rounds(order, first_round, batch_counts):
     batches = []
     for round_number, batch_count in enumerate(batch_counts, first_round):
         order.begin_round(round_number)
-        batches += [tuple(torch.as_tensor(order.get_next_batch()).tolist()) for _ in range(batch_count)]
+        for batch_index in range(batch_count):
+            batch = order.get_next_batch(batch_index // max(batch_count // LOCAL_STEPS, 1))
+            batches.append(tuple(torch.as_tensor(batch).tolist()))
     return batches
 
 
@@ -145,6 +147,7 @@ def test_restart_repeats_no_batch_under_undeclared_accumulation(name):
     for first_round, round_count in [(1, 3), (4, 1), (5, 6), (11, 2)]:
         batches += read_batches(SHUFFLED_LOADERS[name](), first_round, round_count, 4 * LOCAL_STEPS)
     assert len({tuple(map(int, batch)) for batch in batches}) == len(batches)
+    assert len(set(list_values(batches[1:20]))) == 190, "only the first batch precedes the shift of the epochs"
     assert sorted(list_values(batches[20:40])) == VALUES
 
 
@@ -206,8 +209,8 @@ def test_step_draws_the_same_numbers_after_a_restart_and_after_a_validation(crea
         with contextlib.closing(create_order(loader)) as order:
             for round_number in range(first_round, 4):
                 order.begin_round(round_number)
-                for _ in range(LOCAL_STEPS):
-                    batch = torch.as_tensor(order.get_next_batch()).tolist()
+                for step_count in range(LOCAL_STEPS):
+                    batch = torch.as_tensor(order.get_next_batch(step_count)).tolist()
                     numbers.append((batch, torch.rand(()).item(), np.random.rand(), random.random()))
                     if has_validation:
                         next(iter(loader))
@@ -228,6 +231,18 @@ def test_later_call_continues_the_epoch(is_recreated):
             order.suspend()
             order.select_loader(SHUFFLED_LOADERS["workers"]() if is_recreated else loader)
     assert batches == read_batches(loader, 1, 6, 3)
+
+
+@pytest.mark.parametrize("is_queue", [False, True])
+def test_later_call_continues_after_a_batch_that_raised(is_queue):
+    def convert_batch(value):
+        return [value + 0 // (value - 3)]
+
+    loader = map(convert_batch, VALUES) if is_queue else DataLoader(VALUES, None, collate_fn=convert_batch)
+    order = create_order(loader, allow_repeats=True)
+    with pytest.raises(ZeroDivisionError):
+        read_rounds(order, 1, [5])
+    assert list_values(read_rounds(order, 2, [2])) == [4, 5]
 
 
 class WorkerValues(Dataset):
@@ -357,9 +372,9 @@ def test_stream_with_set_epoch_gets_a_new_order_in_each_epoch_and_after_each_res
 def test_cursor_continues_in_another_instance(create_loader, earlier_counts):
     order, other = (create_order(create_loader(), batches_per_step=2) for _ in range(2))
     read_rounds(order, 1, earlier_counts)
-    other.import_state(order.export_state(3))
+    other.import_state(order.export_state())
     assert read_rounds(other, 3, [25]) == read_rounds(order, 3, [25])
-    assert other.export_state(4) == order.export_state(4)
+    assert other.export_state() == order.export_state()
     order.close(), other.close()
 
 

@@ -7,8 +7,11 @@ the control variates of SCAFFOLD (arXiv:1910.06378).
 from __future__ import annotations
 
 import math
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from pullpush.algorithm.codec import encode
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
@@ -92,6 +95,7 @@ class ConsensusState:
         self._peak_rates = np.zeros_like(self._previous_rates)
         self._squared_deviation: float | None = None
         self._squared_difference = self._squared_aggregate = 0.0
+        self._reset_count = 0
 
     def begin_round(self, model: Floats, spread: float) -> None:
         """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
@@ -160,6 +164,28 @@ class ConsensusState:
         self.correction[:] = 0
         self._peak_rates[:] = 0
         self._squared_deviation = None
+        self._reset_count += 1
+
+    def export_state(self) -> dict[str, NDArray[Any]]:
+        """Call before `begin_round`. Returns copies, with the deviation and the residual only if those are used."""
+        has_offset = self._squared_deviation is not None and math.isfinite(self._squared_deviation)
+        state = {name: vector.copy() for name, vector in self._get_vectors(has_offset).items()}
+        state["reset_count"] = np.array(self._reset_count, np.int64)
+        return state | ({"squared_deviation": np.array(self._squared_deviation)} if has_offset else {})
+
+    def import_state(self, state: Mapping[str, NDArray[Any]]) -> None:
+        """Adopts a result of `export_state`. Raises ValueError if a dtype or shape does not fit."""
+        has_offset = "squared_deviation" in state
+        for name, vector in self._get_vectors(has_offset).items():
+            if (actual := (state[name].dtype, state[name].shape)) != (vector.dtype, vector.shape):
+                raise ValueError(f"{name} has the dtype and shape {actual}, expected {vector.dtype, vector.shape}")
+            vector[:] = state[name]
+        self._squared_deviation = float(state["squared_deviation"]) if has_offset else None
+        self._reset_count = int(state["reset_count"])
+
+    def _get_vectors(self, has_offset: bool) -> dict[str, NDArray[Any]]:
+        vectors = {"correction": self.correction, "rates": self._previous_rates, "peak_rates": self._peak_rates}
+        return vectors | ({"deviation": self.local, "residual": self._residual} if has_offset else {})
 
 
 def get_value_range(blocks: slice) -> slice:

@@ -6,7 +6,6 @@ import os
 import secrets
 import time
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 from os import PathLike
 from typing import Any, Self
 
@@ -14,11 +13,10 @@ import msgspec
 import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
-from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
-from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormReport, BatchNormState
+from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormReport
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -38,6 +36,7 @@ from pullpush.worker.environment import (
     select_worker_state_directory,
 )
 from pullpush.worker.pauses import PauseTracker
+from pullpush.worker.round_arrays import Outcome, Round, RoundArrays
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
@@ -55,33 +54,6 @@ from pullpush.worker_status import (
 )
 
 _VECTOR_NAMES = ("parameters", "start", "correction")
-
-
-@dataclass(frozen=True)
-class Round:
-    """An open round. `schedule_round` rounds of the learning-rate schedule are complete.
-
-    `local_steps` is the run's, or fewer while the run is late for `finish_by`.
-    """
-
-    number: int
-    schedule_round: int
-    parent_hash: str
-    local_steps: int
-    outer_momentum: float
-    """Of the step that will commit the round."""
-    min_local_steps: int = 1
-    is_last: bool = False
-    batch_norm: BatchNormState = NO_BATCH_NORM_STATE
-    """The fleet's decisions up to the parent commit."""
-
-
-@dataclass(frozen=True)
-class Outcome:
-    """Whether the commit's sealed set has this worker's contribution, and otherwise why not."""
-
-    is_included: bool
-    reason: str | None = None
 
 
 async def _send_heartbeats() -> None:
@@ -162,12 +134,18 @@ class ArrayWorker:
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
         record_phase("closed")
 
-    @record_wait("training")
     def begin_round(self) -> Round | None:
         """Sets `tensors` to the start of the open round and returns it. Raises RunFailedError if the run failed.
 
         Returns None once the run has ended; `tensors` is then the final committed model.
         """
+        current = self.wait_for_round()
+        self.arrays.load_start(current)
+        return current
+
+    @record_wait("training")
+    def wait_for_round(self) -> Round | None:
+        """Like `begin_round`, but leaves `arrays.load_start` to the caller."""
         committed = self._committed
         while (head := self._thread.run(self._connection.wait_for_head(0)).head).round > committed.commit.round:
             # Consumes the offset, which belongs to the round that was missed.
@@ -175,16 +153,12 @@ class ArrayWorker:
             committed.advance_to(head)
             self._send_report(WorkerReport("verified", committed.commit.round))
         head = committed.commit
-        for name, value in self.channel_values.items():
-            value[:] = committed.state.channel_values[name]
         if head.is_final:
-            self.parameters[:] = committed.state.parameters
             self._correction_files.remove_files()
             record_final_model()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
-        self._consensus.begin_round(committed.state.parameters, head.spread)
         is_consecutive = self._round is not None and self._round.number == head.round
         self._timer.start_round(self._connection.opened_at if is_consecutive else None)
         self._pauses.start_round(self._timer.started_at)
@@ -203,6 +177,8 @@ class ArrayWorker:
             min_local_steps=self.min_local_steps,
             is_last=head.schedule_round + 1 >= self.config.run.rounds,
             batch_norm=head.batch_norm or NO_BATCH_NORM_STATE,
+            spread=head.spread,
+            gain_factor=float(self._consensus.gain_factor),
         )
         return self._round
 
@@ -252,8 +228,7 @@ class ArrayWorker:
         header = None
         refusal = None
         if not self._is_superseded():
-            step_fraction = min(step_count / current.local_steps, 1)
-            self._consensus.record_work(self._order_by_tensor(learning_rate_sums), step_fraction)
+            self.arrays.record_work(current, step_count, learning_rate_sums)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
             header = msgspec.structs.replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count)
             refusal = self._upload_until_commit(header)
@@ -330,13 +305,11 @@ class ArrayWorker:
         copies = CorrectionCopies(self._thread, self._connection) if self.algorithm.drift_gain else None
         self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction, copies)
         self._correction_files.restore_correction(self.verified_commit.round)
-        state = self._committed.state
-        self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in state.channel_values.items()})
+        self.arrays = RoundArrays(self._committed.state, self._consensus, self.algorithm)
+        self.channel_values = self.arrays.channel_values
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
-        self.tensors = ViewDict(self.layout.get_views(self.parameters, self.channel_values["buffers"], state.constants))
+        self.tensors = self.arrays.tensors
         self._vectors = ViewDict({name: getattr(self, name) for name in _VECTOR_NAMES})
-        bits = self.config.algorithm.upload_bits
-        self._payloads = [np.empty(slicing.get_payload_size(i, bits), np.uint8) for i in slicing.parameter_indices]
 
     def _is_plain_mean(self) -> bool:
         rule = self.algorithm.rule
@@ -374,13 +347,6 @@ class ArrayWorker:
         assert announcement is not None
         return announcement.head.round > self.verified_commit.round or announcement.failure is not None
 
-    def _order_by_tensor(self, values: float | Mapping[str, float]) -> Floats:
-        """Returns one value for each parameter tensor, in layout order. A name that `values` lacks gets 0."""
-        specs = self.layout.get_specs("parameter")
-        if isinstance(values, Mapping):
-            return np.array([values.get(spec.name, 0) for spec in specs], np.float32)
-        return np.array([values] * len(specs), np.float32)
-
     def _create_header(
         self, current: Round, step_count: int, train_seconds: float, schedule_digest: str
     ) -> ContributionHeader:
@@ -398,11 +364,6 @@ class ArrayWorker:
             schedule_digest=schedule_digest,
         )
 
-    def _encode_slice(self, index: int) -> Bytes:
-        if name := self._slicing.channel_names.get(index):
-            return self._slicing.channels[name].compute_payload(self.channel_values[name], self.tensors)
-        return self._consensus.encode_update(self._slicing.block_ranges[index], self._payloads[index])
-
     def _upload_until_commit(self, header: ContributionHeader) -> str | None:
         """Offers the update until the round is committed or the update is non-finite. Returns any refusal's reason."""
         uploader = self._uploader
@@ -410,7 +371,9 @@ class ArrayWorker:
         uploads = []
         try:
             for index in order_slices(self._slicing, self.index):
-                uploads.append(self._thread.submit(uploader.upload_slice(header, index, self._encode_slice(index))))
+                uploads.append(
+                    self._thread.submit(uploader.upload_slice(header, index, self.arrays.encode_slice(index)))
+                )
             self.milestones["encoded"] = time.monotonic()
             self._thread.submit(self._committed.downloader.enable_prefetch(header.round))
             self._thread.run(

@@ -1,20 +1,90 @@
-"""The flat arrays in which a round is computed."""
+"""The flat arrays in which a round is computed, with no network. `ArrayWorker` and a replay use the same code."""
 
-from typing import Protocol
+from collections.abc import Mapping
+from dataclasses import dataclass
 
-from pullpush.algorithm.kernels import Floats
+import numpy as np
+
+from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.settings import ResolvedSettings
-from pullpush.protocol.layout import Layout
+from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormState
+from pullpush.storage.model_state import ModelState
 from pullpush.worker.views import ViewDict
 
 
-class RoundArrays(Protocol):
-    """The part of `ArrayWorker` that needs no network."""
+@dataclass(frozen=True)
+class Round:
+    """An open round. `schedule_round` rounds of the learning-rate schedule are complete.
 
-    algorithm: ResolvedSettings
-    layout: Layout
-    parameters: Floats
-    start: Floats
-    correction: Floats
-    tensors: ViewDict
-    channel_values: ViewDict
+    `local_steps` is the run's, or fewer while the run is late for `finish_by`.
+    """
+
+    number: int
+    schedule_round: int
+    parent_hash: str
+    local_steps: int
+    outer_momentum: float
+    """Of the step that will commit the round."""
+    min_local_steps: int = 1
+    is_last: bool = False
+    batch_norm: BatchNormState = NO_BATCH_NORM_STATE
+    """The fleet's decisions up to the parent commit."""
+    spread: float = 0.0
+    """Of the parent commit."""
+    gain_factor: float = 1.0
+    """This worker's factor on `algorithm.drift_gain`, which follows from the shard sizes."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """Whether the commit's sealed set has this worker's contribution, and otherwise why not."""
+
+    is_included: bool
+    reason: str | None = None
+
+
+class RoundArrays:
+    """One round is `load_start`, local steps on `tensors`, `record_work`, and `encode_slice` for each slice.
+
+    The caller advances `committed` in place, and has `consensus` absorb each aggregate that includes the upload.
+    """
+
+    def __init__(self, committed: ModelState, consensus: ConsensusState, algorithm: ResolvedSettings) -> None:
+        self.committed = committed
+        self.consensus = consensus
+        self.algorithm = algorithm
+        self.slicing = slicing = committed.slicing
+        self.layout = slicing.layout
+        self.parameters, self.start, self.correction = consensus.local, consensus.start, consensus.correction
+        self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in committed.channel_values.items()})
+        self.tensors = ViewDict(
+            self.layout.get_views(self.parameters, self.channel_values["buffers"], committed.constants)
+        )
+        sizes = [slicing.get_payload_size(index, algorithm.upload_bits) for index in slicing.parameter_indices]
+        self._payloads = [np.empty(size, np.uint8) for size in sizes]
+
+    def load_start(self, current: Round | None) -> None:
+        """Sets `tensors` to the start of round `current`, or to the committed model if the run has ended."""
+        for name, value in self.channel_values.items():
+            value[:] = self.committed.channel_values[name]
+        if current is None:
+            self.parameters[:] = self.committed.parameters
+        else:
+            self.consensus.gain_factor = np.float64(current.gain_factor)  # A Python float would round twice.
+            self.consensus.begin_round(self.committed.parameters, current.spread)
+
+    def record_work(self, current: Round, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> None:
+        """Takes the learning rate summed over the steps, for all parameters or by name. A missing name gets 0."""
+        specs = self.layout.get_specs("parameter")
+        if isinstance(learning_rate_sums, Mapping):
+            sums = np.array([learning_rate_sums.get(spec.name, 0) for spec in specs], np.float32)
+        else:
+            sums = np.array([learning_rate_sums] * len(specs), np.float32)
+        self.consensus.record_work(sums, min(step_count / current.local_steps, 1))
+
+    def encode_slice(self, index: int) -> Bytes:
+        """Returns one slice of the upload, which is valid until the next round. Call it once for each slice."""
+        if name := self.slicing.channel_names.get(index):
+            return self.slicing.channels[name].compute_payload(self.channel_values[name], self.tensors)
+        return self.consensus.encode_update(self.slicing.block_ranges[index], self._payloads[index])

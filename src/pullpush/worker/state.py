@@ -1,16 +1,84 @@
-"""All that one round of a worker hands to the next."""
+"""All that one round of a worker hands to the next. See journal/carried-state.md."""
 
 from collections.abc import Mapping
-from typing import Protocol
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol, Self
+
+import safetensors
+import safetensors.numpy
 
 from pullpush.protocol.layout import Array
+from pullpush.storage.model_state import compute_model_hash
 
 
 class StateHolder(Protocol):
     """A part of a worker whose behavior in a round depends on earlier rounds. Both calls are made between rounds."""
 
     def export_state(self) -> dict[str, Array]:
-        """Returns every value that a new instance needs in order to compute the next round bit for bit."""
+        """Returns a copy of every value that a new instance needs in order to compute the next round bit for bit."""
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`. Raises ValueError if a name, dtype or shape does not fit."""
+
+
+class Resets(NamedTuple):
+    """A state follows from the previous round's only if both have the same `Resets`."""
+
+    first_round: int
+    """The round in which the worker's process started."""
+    consensus_count: int
+    """How often that process has discarded its correction and its offset."""
+    optimizer_count: int
+    """How often it has returned the optimizer to its state at construction."""
+
+
+@dataclass(frozen=True, eq=False)
+class CarriedState:
+    """With the committed model and the round's batch count, it determines a worker's upload and its next state.
+
+    `arrays` are named `holder.name`.
+    """
+
+    arrays: Mapping[str, Array]
+
+    @classmethod
+    def from_holders(cls, holders: Mapping[str, StateHolder]) -> Self:
+        """Copies the state of each holder."""
+        parts = {prefix: holder.export_state() for prefix, holder in holders.items()}
+        return cls({f"{prefix}.{name}": array for prefix, part in parts.items() for name, array in part.items()})
+
+    @classmethod
+    def from_bytes(cls, content: bytes) -> Self:
+        """Reads a result of `to_bytes`. Raises ValueError if it is not a safetensors file."""
+        try:
+            return cls(safetensors.numpy.load(content))
+        except (safetensors.SafetensorError, KeyError) as error:
+            raise ValueError(f"the carried state is not a safetensors file of NumPy arrays: {error}") from None
+
+    @property
+    def resets(self) -> Resets:
+        """What this state declares about its origin."""
+        names = "data.first_round", "consensus.reset_count", "optimizer.reset_count"
+        return Resets(*(int(self.arrays[name]) for name in names))
+
+    def to_bytes(self) -> bytes:
+        """Returns a safetensors file, which unlike a pickle cannot run code in the process that reads it."""
+        return safetensors.numpy.save(dict(self.arrays))
+
+    def compute_hash(self) -> str:
+        """Hashes the names, dtypes, shapes and values, as for a model."""
+        return compute_model_hash(self.arrays)
+
+    def load_into(self, holders: Mapping[str, StateHolder]) -> None:
+        """Raises ValueError, and may leave the holders unusable, if the state is not one of such holders."""
+        parts: dict[str, dict[str, Array]] = {prefix: {} for prefix in holders}
+        for full_name, array in self.arrays.items():
+            prefix, _, name = full_name.partition(".")
+            if prefix not in parts:
+                raise ValueError(f"the carried state has the unknown array {full_name!r}")
+            parts[prefix][name] = array
+        for prefix, holder in holders.items():
+            try:
+                holder.import_state(parts[prefix])
+            except (LookupError, RuntimeError, TypeError, ValueError) as error:
+                raise ValueError(f"the carried state's part {prefix!r} does not fit this worker: {error!r}") from error

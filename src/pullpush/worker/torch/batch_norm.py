@@ -16,7 +16,7 @@ from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import Doubles
 from pullpush.protocol.batch_norm import BatchNormReport, FirstLayerSample
 from pullpush.protocol.layout import Array
-from pullpush.worker.array_worker import Round
+from pullpush.worker.round_arrays import Round
 from pullpush.worker.state_fields import export_fields, import_fields
 from pullpush.worker.torch.batch_norm_calibration import MAX_SKIPPED_BATCH_COUNT, Calibration, count_calibration_steps
 from pullpush.worker.torch.batch_norm_layers import RedirectedLayers

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from pullpush.algorithm.batch_norm.measurement import MAX_WINDOW
 from pullpush.algorithm.kernels import Doubles
-from pullpush.worker.array_worker import Round
+from pullpush.worker.round_arrays import Round
 
 MIN_STEP_COUNT = 4
 """If the first batch is the outlier, the fourth is the first that counts."""

@@ -12,7 +12,7 @@ from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.protocol.batch_norm import BatchNormReport, unpack_mask
 from pullpush.protocol.layout import Array
-from pullpush.worker.array_worker import Round
+from pullpush.worker.round_arrays import Round
 from pullpush.worker.state_fields import export_fields, import_fields
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_calls import check_redirectable, is_batch_norm

@@ -33,6 +33,8 @@ Loader = Iterable[Batch] | Indexable[Batch] | Callable[[int], Iterable[Batch]]
 class Cursor:
     """The position of a worker's next batch."""
 
+    first_round: int
+    """The round in which the worker started."""
     position: int
     """The batches since the start of the run. A restarted worker counts a full round for each committed one."""
     epoch: int = 0

@@ -43,27 +43,43 @@ class DataOrder:
         if previous and self._cursor:
             self._cursor.epoch, self._cursor.offset = self._source.locate_position(self._cursor.position)
 
+    def set_round(self, round_number: int) -> None:
+        """Call after `select_loader`, and before the round's `export_state` or `begin_round`."""
+        assert self._source is not None
+        self._round_number = round_number
+        if self._cursor is None:
+            position = (round_number - 1) * self._run.local_steps * self._batches_per_step
+            self._cursor = Cursor(round_number, position, *self._source.locate_position(position))
+
     def begin_round(self, round_number: int) -> None:
         """Call before a round's first batch, also if the round is repeated."""
-        self._round_number = round_number
-        position = self._get_cursor(round_number).position
+        self.set_round(round_number)
+        assert self._cursor is not None
+        position = self._cursor.position
         # This reaches the generators of the devices that are not seeded for each batch.
         torch.manual_seed(self._seeds.derive_seeds(Purpose.ROUND, round_number, position, 1)[0])
 
-    def get_next_batch(self) -> Any:
-        """Returns the next batch, and leaves the global generators seeded for its step."""
-        assert self._source is not None
-        cursor = self._get_cursor(self._round_number)
-        round_length = self._run.local_steps * self._batches_per_step
-        if self._source.is_indexed and not cursor.epoch_shift and cursor.position >= self._round_number * round_length:
-            cursor.epoch_shift = (self._run.rounds + self._round_number) * round_length
+    def get_next_batch(self, step_count: int) -> Any:
+        """Returns the batch that follows `step_count` steps of the round, with the global generators seeded for it."""
+        cursor = self._cursor
+        assert self._source is not None and cursor is not None
+        run = self._run
+        started_step_count = (self._round_number - 1) * run.local_steps + step_count + 1
+        is_ahead = cursor.position >= started_step_count * self._batches_per_step
+        if is_ahead and self._source.is_indexed and not cursor.epoch_shift:
+            cursor.epoch_shift = (run.rounds + self._round_number) * run.local_steps * self._batches_per_step
             self._close_epoch()
         if self._batches is None:
             self._batches = self._generate_batches(self._source, cursor)
         try:
             return next(self._batches)
         except BaseException:
-            self._close_epoch()  # A script that catches the exception may call `iterate` again.
+            # A script that catches the exception and calls `iterate` again continues after the failed batch.
+            self._close_epoch()
+            cursor.position += 1
+            cursor.offset += 1
+            if not self._source.is_indexed:
+                cursor.epoch, cursor.offset = self._source.locate_position(cursor.position)
             raise
 
     def suspend(self) -> None:
@@ -77,9 +93,10 @@ class DataOrder:
         if self._source:
             self._source.close()
 
-    def export_state(self, round_number: int) -> dict[str, Array]:
-        """Returns the cursor with which round `round_number` begins."""
-        return {name: np.array(value, np.int64) for name, value in asdict(self._get_cursor(round_number)).items()}
+    def export_state(self) -> dict[str, Array]:
+        """Returns the cursor."""
+        assert self._cursor is not None
+        return {name: np.array(value, np.int64) for name, value in asdict(self._cursor).items()}
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`."""
@@ -90,13 +107,6 @@ class DataOrder:
         if self._batches:
             self._batches.close()
         self._batches = None
-
-    def _get_cursor(self, round_number: int) -> Cursor:
-        if self._cursor is None:
-            assert self._source is not None
-            position = (round_number - 1) * self._run.local_steps * self._batches_per_step
-            self._cursor = Cursor(position, *self._source.locate_position(position))
-        return self._cursor
 
     def _generate_batches(self, source: BatchSource, cursor: Cursor) -> Generator[Any, None, None]:
         first_position = cursor.position

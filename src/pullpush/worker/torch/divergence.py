@@ -1,6 +1,6 @@
 """Notices that local training has diverged or stalled, and says what must be reset."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import numpy as np
@@ -8,8 +8,10 @@ import torch
 from torch import nn
 
 from pullpush.algorithm.kernels import Floats
-from pullpush.worker.array_worker import Outcome
+from pullpush.protocol.layout import Array
+from pullpush.worker.round_arrays import Outcome
 from pullpush.worker.torch.gradient_scalers import GradientScalers
+from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
 from pullpush.worker.torch.optimizer_state import list_state_tensors
 from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import get_tensors
@@ -66,6 +68,16 @@ class DivergenceMonitor:
         self.has_overflowed = False
         self.scalers.invalidate_cache()
         self.scalers.reset_scales(min_scale=1)
+
+    def export_state(self) -> dict[str, Array]:
+        """Returns the gradient scalers' state, and the counts of batches without a step."""
+        stall = self._stall_detector
+        return flatten_state((self.scalers.get_state(), stall.batch_count, stall.previous_norm))
+
+    def import_state(self, state: Mapping[str, Array]) -> None:
+        """Adopts a result of `export_state`."""
+        scaler_state, self._stall_detector.batch_count, self._stall_detector.previous_norm = unflatten_state(state)
+        self.scalers.set_state(scaler_state)
 
     def _has_excessive_weights(self) -> bool:
         """The loss overflows before the weights do, so a loop that skips such losses keeps them finite."""

@@ -27,13 +27,25 @@ class DriftCorrection:
 
     def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, arrays: RoundArrays) -> None:
         tensors = get_tensors(model)
-        specs = {id(tensors[spec.name]): spec for spec in arrays.layout.get_specs("parameter")}
-        self._names = [spec.name for spec in specs.values()]
+        self._optimizer = optimizer
+        self._arrays = arrays
+        self._specs = {id(tensors[spec.name]): spec for spec in arrays.layout.get_specs("parameter")}
+        self._groups: list[_Group] = []
+        self.adopt_new_groups()
+
+    @property
+    def has_new_groups(self) -> bool:
+        """Whether the script has added a parameter group that `adopt_new_groups` must include."""
+        return len(self._optimizer.param_groups) > len(self._groups)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def adopt_new_groups(self) -> None:
+        """A restarted or replayed worker adds a group within a round that the others have begun with it."""
+        optimizer, arrays, specs = self._optimizer, self._arrays, dict(self._specs)
         # Of parameters that are views of the same values, as in a transposed tie, only the last is corrected.
         trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
         owners = {_get_memory_range(parameter): specs[id(parameter)].name for parameter in trained}
-        self._groups = []
-        for options in optimizer.param_groups:
+        for options in optimizer.param_groups[len(self._groups) :]:
             group = _Group(options, names=[], parameters=[], corrections=[])
             for parameter in options["params"]:
                 if spec := specs.pop(id(parameter), None):
@@ -45,8 +57,7 @@ class DriftCorrection:
                         continue
                     group.parameters.append(parameter)  # not detached: a step may replace its `data`
                     group.corrections.append(correction)
-            if group.names:
-                self._groups.append(group)
+            self._groups.append(group)
 
     def apply_step(self) -> None:
         """Adds each group's current learning rate times the correction to its parameters."""
@@ -61,7 +72,7 @@ class DriftCorrection:
     def get_learning_rate_sums(self) -> dict[str, float]:
         """Returns the sums by parameter name; zero for a parameter that the optimizer does not hold."""
         sums = {name: group.learning_rate_sum for group in self._groups for name in group.names}
-        return dict.fromkeys(self._names, 0.0) | sums
+        return {spec.name: 0.0 for spec in self._specs.values()} | sums
 
 
 def _get_memory_range(tensor: Tensor) -> tuple[torch.device, int, int]:

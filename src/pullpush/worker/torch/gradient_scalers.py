@@ -1,5 +1,7 @@
 """Repairs a gradient scaler after a divergence: see journal/hang-132-collapsed-scale.md."""
 
+from typing import Any
+
 from torch.amp.grad_scaler import GradScaler
 
 from pullpush.worker.torch.instances import find_instances
@@ -25,9 +27,7 @@ class GradientScalers:
 
     def reset_scales(self, min_scale: float) -> bool:
         """Returns whether any scale was below `min_scale`. One that is too high only costs a few skipped steps."""
-        if self._scalers is None:
-            self._scalers = find_instances(GradScaler)
-        used_scalers = (scaler for scaler in self._scalers if getattr(scaler, "_scale", None) is not None)
+        used_scalers = (scaler for scaler in self._list_scalers() if getattr(scaler, "_scale", None) is not None)
         scalers = [scaler for scaler in used_scalers if scaler.get_scale() < min_scale]
         for scaler in scalers:
             scaler.load_state_dict(scaler.state_dict() | {"scale": _RESET_SCALE})
@@ -36,3 +36,19 @@ class GradientScalers:
     def invalidate_cache(self) -> None:
         """Makes the next check search for scalers again, which is too slow for every check."""
         self._scalers = None
+
+    def get_state(self) -> tuple[int, list[dict[str, Any]]]:
+        """Returns the count of batches toward the next check, and the state dict of each enabled scaler."""
+        return self._batch_count, [scaler.state_dict() for scaler in self._list_scalers() if scaler.is_enabled()]
+
+    def set_state(self, state: tuple[int, list[dict[str, Any]]]) -> None:
+        """Adopts a result of `get_state`. Raises ValueError if the script has another number of scalers."""
+        self._batch_count, state_dicts = state
+        scalers = [scaler for scaler in self._list_scalers() if scaler.is_enabled()]
+        for scaler, state_dict in zip(scalers, state_dicts, strict=True):
+            scaler.load_state_dict(state_dict)
+
+    def _list_scalers(self) -> list[GradScaler]:
+        if self._scalers is None:
+            self._scalers = find_instances(GradScaler)
+        return self._scalers

@@ -9,10 +9,11 @@ import numpy as np
 import torch
 from torch import nn
 
+from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.protocol.batch_norm import BatchNormReport
-from pullpush.worker.array_worker import Outcome, Round
-from pullpush.worker.round_arrays import RoundArrays
+from pullpush.worker.round_arrays import Outcome, Round, RoundArrays
+from pullpush.worker.state import CarriedState, StateHolder
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.divergence import DivergenceMonitor
@@ -37,7 +38,11 @@ class LocalWork:
 
 
 class LocalRound:
-    """Runs round after round: `begin`, `iterate`, `finish`, `apply_outcome`. The script's loop takes the steps."""
+    """Runs round after round: `begin`, `iterate`, `finish`, `apply_outcome`. The script's loop takes the steps.
+
+    A round's upload and the next `CarriedState` are a function of the committed model, the `Round`, the state and
+    `batch_count`. A worker keeps its state in place between rounds, so only `export_state` copies it.
+    """
 
     def __init__(
         self,
@@ -63,7 +68,7 @@ class LocalRound:
         self._schedule = schedule
         self._batch_norm = batch_norm
         self._data = data
-        self._rollback = OptimizerRollback(optimizer)
+        self._rollback = OptimizerRollback(model, optimizer)
         self._divergence = DivergenceMonitor(model, optimizer, arrays.start, worker_index)
         self._write_back_detector = WriteBackDetector(optimizer)
         self._correction: DriftCorrection
@@ -83,8 +88,19 @@ class LocalRound:
         self._schedule.close()
         self._batch_norm.close()
 
-    def begin(self, current: Round | None) -> None:
-        """Loads the flat arrays into the model, and prepares round `current`. None means that the run has ended."""
+    def export_state(self, current: Round) -> CarriedState:
+        """Call before `begin`. Returns a copy of the state from which round `current` starts."""
+        self._data.set_round(current.number)
+        return CarriedState.from_holders(self._get_state_holders())
+
+    def begin(self, current: Round | None, state: CarriedState | None = None) -> None:
+        """Prepares round `current` from the committed model, and from `state` or else the previous round's state.
+
+        If `current` is None, the run has ended, and the module gets the committed model.
+        """
+        if state:
+            state.load_into(self._get_state_holders())
+        self._arrays.load_start(current)
         is_first_round = not self.has_begun
         self.has_begun = True
         self.round = current
@@ -105,7 +121,7 @@ class LocalRound:
         """Yields the round's remaining batches, until `is_round_over` accepts the step count."""
         assert self.round is not None
         while self.batch_count == 0 or self._review_batch(self.round, is_round_over):
-            batch = self._data.get_next_batch()
+            batch = self._data.get_next_batch(self.step_count)
             self.batch_count += 1
             yield batch
 
@@ -126,6 +142,12 @@ class LocalRound:
         rate_sums = self._correction.get_learning_rate_sums()
         return LocalWork(step_count, rate_sums, self._schedule.compute_digest(), report, clipped_step_count)
 
+    def encode_upload(self, work: LocalWork) -> list[Bytes]:
+        """Returns the slices that `ArrayWorker.finish_round` would upload, for a caller that has no `ArrayWorker`."""
+        assert self.round is not None
+        self._arrays.record_work(self.round, work.step_count, work.learning_rate_sums)
+        return [self._arrays.encode_slice(index) for index in self._arrays.slicing.indices]
+
     def apply_outcome(self, outcome: Outcome) -> None:
         """Resets whatever a diverged round has left behind."""
         if outcome.is_included:
@@ -136,6 +158,16 @@ class LocalRound:
         if reason == "diverged":
             self._divergence.reset()
             self._batch_norm.reset()
+
+    def _get_state_holders(self) -> dict[str, StateHolder]:
+        return {
+            "consensus": self._arrays.consensus,
+            "optimizer": self._rollback,
+            "divergence": self._divergence,
+            "schedule": self._schedule,
+            "batch_norm": self._batch_norm,
+            "data": self._data,
+        }
 
     def _begin_step(self, *arguments: object) -> None:
         if self.has_begun and self.round is None:
@@ -148,6 +180,8 @@ class LocalRound:
         self._is_stepping = True
         if self._schedule.has_new_groups:
             self._schedule.adopt_new_groups()
+        if self.round and self._correction.has_new_groups:
+            self._correction.adopt_new_groups()
         self._rollback.begin_step()
         if not self.has_begun:
             self.has_trial_step = True

@@ -1,10 +1,16 @@
 """Copies and restores the state of an optimizer, and of those that it wraps, as SAM does."""
 
 import copy
+from collections.abc import Mapping
 from typing import Any
 
-from torch import Tensor
+import numpy as np
+from torch import Tensor, nn
 from torch.optim import Optimizer
+
+from pullpush.protocol.layout import Array
+from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
+from pullpush.worker.torch.tensors import get_tensors
 
 OptimizerStates = dict[Optimizer, tuple[dict[Tensor, Any], list[dict[str, Any]]]]
 """The state by parameter, and the numbers and tensors of each parameter group."""
@@ -13,9 +19,11 @@ _SCHEDULED_KEYS = {"lr", "initial_lr", "momentum", "weight_decay"}
 
 
 class OptimizerRollback:
-    """Returns an optimizer to its state at construction, or at the start of the round."""
+    """Returns an optimizer to its state at construction, at the start of the round, or in a `CarriedState`."""
 
-    def __init__(self, optimizer: Optimizer) -> None:
+    def __init__(self, model: nn.Module, optimizer: Optimizer) -> None:
+        self._model = model
+        self._reset_count = 0
         self._optimizer = optimizer
         self._initial_states = _copy_states(optimizer)
         self._round_start_states: OptimizerStates | None = None
@@ -49,6 +57,39 @@ class OptimizerRollback:
     def reset(self) -> None:
         """Restores the state at construction."""
         self._restore_states(self._initial_states)
+        self._reset_count += 1
+
+    def export_state(self) -> dict[str, Array]:
+        """Names the parameters as the model does, since the loop may add a group later in another process."""
+        names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
+        keys = sorted(self._group_keys - _SCHEDULED_KEYS)
+        parts = [
+            (
+                dict(
+                    sorted((names[id(key)], value) for key, value in part.state.items() if id(key) in names and value)
+                ),
+                {key: value for key, value in part.state.items() if not isinstance(key, Tensor)},
+                [
+                    {key: numbers[key] for key in keys if key in numbers}
+                    for numbers in map(_copy_numbers, part.param_groups)
+                ],
+            )
+            for part in _list_optimizers(self._optimizer)
+        ]
+        return flatten_state((parts, keys)) | {"reset_count": np.array(self._reset_count, np.int64)}
+
+    def import_state(self, state: Mapping[str, Array]) -> None:
+        """Adopts a result of `export_state`."""
+        tensors = dict(get_tensors(self._model))
+        parts, keys = unflatten_state(state)
+        self._group_keys = set(keys)
+        self._reset_count = int(state["reset_count"])
+        self._restore_states(
+            {
+                part: ({tensors[name]: value for name, value in by_name.items()} | shared_state, groups)
+                for part, (by_name, shared_state, groups) in zip(_list_optimizers(self._optimizer), parts, strict=True)
+            }
+        )
 
     def _restore_states(self, states: OptimizerStates) -> None:
         self._optimizer.zero_grad()

@@ -17,28 +17,28 @@ class StallDetector:
     def __init__(self, optimizer: torch.optim.Optimizer, worker_index: int) -> None:
         self._optimizer = optimizer
         self._worker_index = worker_index
-        self._batch_count = 0
-        self._previous_norm = 0.0
+        self.batch_count = 0
+        self.previous_norm = 0.0
 
     def reset(self) -> None:
         """Call after a batch with a step."""
-        self._batch_count = 0
+        self.batch_count = 0
 
     def count_batch(self) -> bool:
         """Call after a batch without a step. Returns whether the round may end: not while a gradient accumulates."""
-        self._batch_count += 1
-        if self._batch_count > _MAX_BATCH_COUNT:
+        self.batch_count += 1
+        if self.batch_count > _MAX_BATCH_COUNT:
             raise RunFailedError(
                 f"worker {self._worker_index} took no optimizer step in {_MAX_BATCH_COUNT} batches; the loop steps "
                 "another optimizer or accumulates more batches than that, or a gradient scaler skips every step "
                 "because the loss is not finite"
             )
-        if self._batch_count % (_CHECK_INTERVAL // 2) != 0:
+        if self.batch_count % (_CHECK_INTERVAL // 2) != 0:
             return False
         norm = self._measure_gradient_norm()
-        is_accumulating = math.isfinite(norm) and norm not in (0, self._previous_norm)
-        self._previous_norm = norm
-        return self._batch_count % _CHECK_INTERVAL == 0 and not is_accumulating
+        is_accumulating = math.isfinite(norm) and norm not in (0, self.previous_norm)
+        self.previous_norm = norm
+        return self.batch_count % _CHECK_INTERVAL == 0 and not is_accumulating
 
     def _measure_gradient_norm(self) -> float:
         gradients = [parameter.grad for parameter in list_optimizer_parameters(self._optimizer)]

@@ -8,8 +8,10 @@ from typing import Self
 import torch
 from torch import nn
 
-from pullpush.worker.array_worker import ArrayWorker, Round
+from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.environment import load_worker_config
+from pullpush.worker.round_arrays import Round
+from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.batch_sources import Batch, Loader
 from pullpush.worker.torch.class_names import find_class_labels
@@ -51,6 +53,7 @@ class Worker:
         index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
         class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
             `class_to_idx` or `classes`.
+        on_round_start: Called before each round with a copy of the state from which it starts.
         on_round_end: Called when the local model is in the flat arrays, before the upload.
     """
 
@@ -65,6 +68,7 @@ class Worker:
         scheduler_unit: SchedulerUnit | None = None,
         index: int | None = None,
         class_names: Iterable[str] | None = None,
+        on_round_start: Callable[[Round, CarriedState], None] | None = None,
         on_round_end: Callable[[ArrayWorker], None] | None = None,
     ) -> None:
         # These checks precede ArrayWorker, at which the launcher's first run of the script exits.
@@ -83,13 +87,14 @@ class Worker:
         self.index = self.array_worker.index
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
         self._model = model
+        self._on_round_start = on_round_start
         self._on_round_end = partial(on_round_end, self.array_worker) if on_round_end else None
         self._initial_samples = sample_parameters(model)
         run = self.config.run
         schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
         self._data = DataOrder(Seeds(self.array_worker.seed, self.index), run)
         self._local_round = LocalRound(
-            model, optimizer, self.array_worker, self.index, schedule, self._batch_norm, self._data
+            model, optimizer, self.array_worker.arrays, self.index, schedule, self._batch_norm, self._data
         )
 
     @property
@@ -148,7 +153,10 @@ class Worker:
         return self.array_worker.is_round_over(step_count)
 
     def _begin_round(self) -> None:
-        self._local_round.begin(self.array_worker.begin_round())
+        current = self.array_worker.wait_for_round()
+        if current and self._on_round_start:
+            self._on_round_start(current, self._local_round.export_state(current))
+        self._local_round.begin(current)
 
     def _finish_round(self) -> None:
         work = self._local_round.finish(self._on_round_end)

@@ -1,0 +1,67 @@
+"""Stores nested containers of tensors and numbers as named arrays, without a pickle."""
+
+import json
+from collections import deque
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from pullpush.errors import ConfigError
+from pullpush.protocol.layout import Array
+
+_STRUCTURE_NAME = "structure"
+_CONTAINER_CLASSES = {"list": list, "tuple": tuple}
+
+
+def flatten_state(state: Any) -> dict[str, Array]:
+    """Returns a copy of each tensor's bytes, and the rest as JSON. Raises ConfigError for a value of another type."""
+    arrays: dict[str, Array] = {}
+    structure = json.dumps(_encode_value(state, arrays))
+    return arrays | {_STRUCTURE_NAME: np.frombuffer(structure.encode(), np.uint8)}
+
+
+def unflatten_state(arrays: Mapping[str, Array]) -> Any:
+    """Inverts `flatten_state`. Each tensor returns to a device of its type."""
+    return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), arrays)
+
+
+def _encode_value(value: Any, arrays: dict[str, Array]) -> Any:
+    if value is None or isinstance(value, bool | int | float | str):
+        return value
+    if isinstance(value, Tensor) and value.is_sparse:
+        return ["sparse", _encode_value([value._indices(), value._values(), [*value.shape]], arrays)]
+    if isinstance(value, Tensor):
+        # The order of the dimensions in memory decides the order in which a kernel sums.
+        order = sorted(range(value.dim()), key=value.stride().__getitem__, reverse=True)
+        values = value.detach().permute(order).to("cpu", memory_format=torch.contiguous_format, copy=True)
+        name = str(len(arrays))
+        arrays[name] = values.reshape(-1).view(torch.uint8).numpy()
+        return ["tensor", name, str(value.dtype).removeprefix("torch."), [*values.shape], order, value.device.type]
+    if isinstance(value, dict):
+        return ["dict", _encode_value(list(value.items()), arrays)]
+    if isinstance(value, deque):
+        return ["deque", _encode_value(list(value), arrays), value.maxlen]
+    if type(value) in _CONTAINER_CLASSES.values():
+        return [type(value).__name__, *(_encode_value(member, arrays) for member in value)]
+    raise ConfigError(f"the optimizer's state holds a value of type {type(value).__name__}, which needs a pickle")
+
+
+def _decode_value(value: Any, arrays: Mapping[str, Array]) -> Any:
+    match value:
+        case ["tensor", name, dtype, shape, order, device_type]:
+            content = torch.empty(arrays[name].shape, dtype=torch.uint8)
+            content.numpy()[:] = arrays[name]
+            tensor = content.view(vars(torch)[dtype]).view(shape)
+            return tensor.permute(np.argsort(order).tolist()).to(device_type)
+        case ["sparse", parts]:
+            return torch.sparse_coo_tensor(*_decode_value(parts, arrays), check_invariants=True)
+        case ["dict", items]:
+            return dict(_decode_value(items, arrays))
+        case ["deque", members, max_length]:
+            return deque(_decode_value(members, arrays), max_length)
+        case [class_name, *members]:
+            return _CONTAINER_CLASSES[class_name](_decode_value(member, arrays) for member in members)
+    return value
