@@ -1,0 +1,127 @@
+"""Follows each worker's drift correction in the sketches, which are linear, as ConsensusState does in the model.
+
+A forged correction replays exactly in every later round, and the round in which it was forged looks honest.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from pullpush.algorithm.audit.inputs import AuditInputs
+from pullpush.algorithm.audit.state import CORRECTION_SKETCH_SIZE, Audit, Histories
+from pullpush.algorithm.consensus import MAX_RESIDUAL_GROWTH, MIN_RATE_FRACTION
+from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.settings import ResolvedSettings
+from pullpush.algorithm.shard_weights import compute_gain_factors
+
+_QUANTIZATION_ERRORS = {4: 0.7, 8: 0.04, 32: 0.0}
+"""By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
+is computed from the update before rounding, so no exact test exists."""
+_MAX_VALUE = 1e30  # keeps a hostile upload with a hostile rate finite in float32
+
+
+@dataclass(frozen=True)
+class ExpectedCorrections:
+    """Row i of each array belongs to contribution i."""
+
+    sketches: Floats
+    scales: Floats
+    """[contribution, tensor]: converts an error of the sketch to units of its tolerance."""
+    gain_ratios: Doubles
+    """By how much the reported learning rates enlarge the drift gain, relative to the median contribution's."""
+
+
+def fold_sketches(tensor_sketches: Floats) -> Floats:
+    """Shortens the last axis from TENSOR_SKETCH_SIZE to CORRECTION_SKETCH_SIZE."""
+    parts = np.split(tensor_sketches, tensor_sketches.shape[-1] // CORRECTION_SKETCH_SIZE, axis=-1)
+    return sum(parts[1:], start=parts[0])
+
+
+def _divide(numerators: Doubles, denominators: Doubles, default: float) -> Doubles:
+    quotients = np.full(denominators.shape, default)
+    np.divide(numerators, denominators, out=quotients, where=denominators > 1e-20)
+    return quotients
+
+
+def _update_error_bounds(
+    histories: Histories,
+    inputs: AuditInputs,
+    settings: ResolvedSettings,
+    *,
+    decays: Doubles,
+    rates: Doubles,
+    gains: Doubles,
+    aggregate_norms: Doubles,
+) -> Doubles:
+    """Returns by [contribution, tensor] how far quantization can have moved a correction from the expected one.
+
+    This round's upload contains the previous round's residual, which cancels in the correction as far as the gain
+    is the same. What remains can repeat from round to round. A residual that was dropped in an absence cannot.
+    """
+    workers = inputs.sealed.workers
+    is_consecutive = (histories.last_rounds[workers] == inputs.round_number - 1)[:, None]
+    factors = np.minimum(_divide(MAX_RESIDUAL_GROWTH * rates, histories.last_rates[workers], 1.0), 1) * is_consecutive
+    errors = np.abs(decays * histories.last_gains[workers] - factors * gains) * ~inputs.is_reset[:, None]
+    errors *= _QUANTIZATION_ERRORS[settings.upload_bits] * histories.last_norms[workers]
+    histories.last_rates[workers], histories.last_gains[workers] = rates, gains
+    histories.last_norms[workers] = np.minimum(np.sqrt(inputs.sealed.squared_norms), _MAX_VALUE)
+
+    sums = np.minimum(decays * histories.correction_error_sums[workers] + errors * is_consecutive, _MAX_VALUE)
+    variances = np.square(_QUANTIZATION_ERRORS[settings.download_bits] * gains * aggregate_norms)
+    variances += np.square(decays) * histories.correction_variances[workers] + np.square(errors) * ~is_consecutive
+    histories.correction_error_sums[workers] = sums
+    histories.correction_variances[workers] = np.minimum(variances, _MAX_VALUE, out=variances)
+    bounds: Doubles = sums + np.sqrt(variances)
+    return bounds
+
+
+def update_corrections(
+    histories: Histories,
+    inputs: AuditInputs,
+    settings: ResolvedSettings,
+    weights: Floats,
+    correction_factor: float,
+    base_tolerance: float,
+) -> ExpectedCorrections:
+    """Advances the corrections in `histories`. `weights` are the aggregate's, by [contribution, tensor]."""
+    sealed = inputs.sealed
+    workers = sealed.workers
+    peak_decays = settings.drift_decay * ~inputs.is_reset[:, None]
+    decays = correction_factor * peak_decays
+    rates = np.minimum(inputs.rate_sums / np.maximum(sealed.step_fractions, 1e-9)[:, None], _MAX_VALUE)
+    peak_rates = np.maximum(rates, peak_decays * histories.peak_rates[workers])
+    histories.peak_rates[workers] = peak_rates
+    divisors = np.maximum(rates, MIN_RATE_FRACTION * peak_rates)
+    gain_factors = compute_gain_factors(settings, inputs.shard_sizes)[workers, None]
+    gains = _divide(settings.drift_gain * gain_factors, divisors * (rates > 1e-20), 0.0)
+
+    sketches = fold_sketches(sealed.tensor_sketches)
+    aggregate = (weights[:, :, None] * sketches).sum(axis=0)
+    with np.errstate(over="ignore"):
+        corrections = gains.astype(np.float32)[:, :, None] * (aggregate - sketches)
+    corrections += decays.astype(np.float32)[:, :, None] * histories.corrections[workers]
+    histories.corrections[workers] = np.clip(corrections, -_MAX_VALUE, _MAX_VALUE, out=corrections)
+
+    norms = np.sqrt(np.square(aggregate, dtype=np.float64).sum(axis=1))
+    bounds = _update_error_bounds(
+        histories, inputs, settings, decays=decays, rates=rates, gains=gains, aggregate_norms=norms
+    )
+    histories.correction_uncertainties[workers] *= decays[:, 0]
+
+    # A correction moves an update by its value times the rate summed over H steps.
+    tolerances = base_tolerance + np.sqrt(np.square(divisors * bounds).sum(axis=1))
+    tolerances *= 1 + histories.correction_uncertainties[workers]
+    scales = np.minimum(divisors / (tolerances[:, None] + 1e-100), _MAX_VALUE).astype(np.float32)
+    declines = _divide(peak_rates, divisors, 1.0)
+    gain_ratios = np.maximum((declines / np.median(declines, axis=0)).max(axis=1), 1)
+    return ExpectedCorrections(corrections, scales, gain_ratios)
+
+
+def measure_correction_error(audit: Audit, tensor_sketches: Floats) -> float:
+    """Returns the error of the replay's final correction, in units of its tolerance. A non-finite one gives NaN or inf.
+
+    `tensor_sketches` are those that `Projection.measure` returns for `ConsensusState.compute_implied_correction`.
+    """
+    with np.errstate(all="ignore"):
+        errors = (fold_sketches(tensor_sketches) - audit.correction).astype(np.float64)
+        return float(np.sqrt(np.square(errors * audit.correction_scales[:, None]).sum()))

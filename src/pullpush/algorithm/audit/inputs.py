@@ -1,0 +1,40 @@
+"""What the leader knows about a round, beyond the inputs of every rule."""
+
+import hashlib
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from pullpush.algorithm.kernels import Doubles
+from pullpush.algorithm.rules.interface import RuleInputs
+
+Mask = NDArray[np.bool_]
+MIN_SECRET_BYTES = 16
+
+
+@dataclass(frozen=True, kw_only=True)
+class AuditInputs:
+    """The sealed set of one round. `max_filtered_count` is not used: a suspended worker never has weight."""
+
+    round_number: int
+    sealed: RuleInputs
+    rate_sums: Doubles
+    """[contribution, tensor]: the learning rate summed over the steps taken, from the header. Finite, not negative."""
+    is_reset: Mask
+    """Per contribution, from the header: whether it started from the initial state, as a worker's first one must."""
+    shard_sizes: Doubles
+    """Per worker of the fleet, as are the next two."""
+    is_in_use: Mask
+    """False for an index that the operator has drained."""
+    has_auditor: Mask
+    """Whether a live auditor can read the worker's shard."""
+
+
+def draw_uniform(secret: bytes, purpose: str, count: int) -> Doubles:
+    """Returns `count` values in [0, 1) that depend on the arguments alone, and reveal nothing about `secret`."""
+    if len(secret) < MIN_SECRET_BYTES:
+        raise ValueError(f"secret has {len(secret)} bytes; expected at least {MIN_SECRET_BYTES}")
+    digest = hashlib.shake_256(secret + purpose.encode()).digest(8 * count)
+    values: Doubles = (np.frombuffer(digest, "<u8") >> np.uint64(11)).astype(np.float64) / 2**53
+    return values

@@ -1,0 +1,110 @@
+"""Chooses the rounds to replay. A round is pinned or picked only once the next one has committed."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.inputs import Mask, draw_uniform
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status
+
+RETAINED_STATE_COUNT = 5
+"""A worker keeps the starting states of its last contributions, this many with the one in progress. That covers every
+round that can be pinned or picked before the worker hears of it."""
+PRIORITY_DECAY = 0.85
+"""Per round, of a pin."""
+MIN_PRIORITY = 0.01
+"""Divided by the number of contributions. Below it, a pin is released."""
+
+
+def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_suspect: bool) -> Audit:
+    previous_round = int(evidence.previous_rounds[index])
+    # A worker that misses the round after a picked one hears of the pick before it commits to its next state.
+    is_after_absence = previous_round < evidence.round_number - 1
+    has_previous = previous_round > 0 and (is_after_absence or (is_suspect and policy.replays_previous_round))
+    return Audit(
+        worker=int(evidence.workers[index]),
+        rounds=(previous_round,) * has_previous + (evidence.round_number,),
+        is_suspect=is_suspect,
+        priority=float(evidence.priorities[index]),
+        biases=evidence.biases[index].copy(),
+        resemblance=float(evidence.resemblances[index]),
+        is_tensor_filtered=bool(evidence.is_tensor_filtered[index]),
+        correction=evidence.corrections[index].copy(),
+        correction_scales=evidence.correction_scales[index].copy(),
+    )
+
+
+def _find_auditable(state: AuditState, evidence: Evidence) -> Mask:
+    """Returns the contributions whose states their workers must have, and whose verdict would decide something."""
+    standings = state.standings
+    voided_rounds = standings.voided_rounds[evidence.workers]
+    is_auditable: Mask = evidence.round_number > voided_rounds
+    is_auditable &= (evidence.previous_rounds == 0) | (evidence.previous_rounds > voided_rounds)
+    is_auditable &= standings.statuses[evidence.workers] <= Status.SUSPENDED
+    return is_auditable
+
+
+def update_pins(state: AuditState, policy: AuditPolicy) -> AuditState:
+    """Ages the pins, and pins each suspect's revealable round unless an earlier one is more suspicious."""
+    if (evidence := state.revealable_evidence) is None:
+        return state
+    is_active = state.standings.statuses == Status.ACTIVE
+    pins = {
+        worker: replace(pin, priority=PRIORITY_DECAY * pin.priority)
+        for worker, pin in state.pins.items()
+        if PRIORITY_DECAY * pin.priority > MIN_PRIORITY / len(evidence.workers) or not is_active[worker]
+    }
+    is_suspect = (evidence.priorities > 0) | ~is_active[evidence.workers]
+    for index in np.flatnonzero(is_suspect & _find_auditable(state, evidence)).tolist():
+        worker = int(evidence.workers[index])
+        if worker not in pins or evidence.priorities[index] > pins[worker].priority:
+            pins[worker] = _create_audit(evidence, index, policy, is_suspect=True)
+    return replace(state, pins=pins)
+
+
+def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, secret: bytes) -> Audit | None:
+    running_audits = state.running_audits.values()
+    busy_workers = {audit.worker for audit in running_audits if audit.is_suspect}
+    pins = [pin for worker, pin in state.pins.items() if is_readable[worker] and worker not in busy_workers]
+    statuses = state.standings.statuses
+    # A worker that is not active has no weight until its verdict, so it goes first.
+    top_pin = max(pins, key=lambda pin: (statuses[pin.worker], pin.priority, -pin.worker), default=None)
+    if (evidence := state.revealable_evidence) is None or (top_pin and statuses[top_pin.worker] != Status.ACTIVE):
+        return top_pin
+
+    # Only the audited round is excluded: a worker that is under audit must not be safe in its other rounds.
+    audited_workers = [audit.worker for audit in running_audits if evidence.round_number in audit.rounds]
+    is_candidate = _find_auditable(state, evidence) & is_readable[evidence.workers]
+    is_candidate &= ~np.isin(evidence.workers, audited_workers)
+    is_alert = state.failure_round is not None and state.round_number <= state.failure_round + policy.alert_round_count
+    kind_draw, worker_draw = draw_uniform(secret, f"pick {state.round_number} {state.audit_count}", 2)
+    suspect_share = policy.alert_suspect_share if is_alert else policy.suspect_share
+    if not is_candidate.any() or (top_pin and kind_draw < suspect_share):
+        return top_pin
+    is_dominant = is_candidate & (evidence.nominal_weights > policy.always_audited_weight)
+    totals = np.cumsum(evidence.pick_shares * (is_dominant if is_dominant.any() else is_candidate))
+    index = int(np.searchsorted(totals / totals[-1], worker_draw, side="right"))
+    return _create_audit(evidence, index, policy, is_suspect=False)
+
+
+def assign_audit(
+    state: AuditState, is_readable: Mask, policy: AuditPolicy, secret: bytes
+) -> tuple[AuditState, int | None]:
+    """Returns the id of the next audit for an idle auditor, a key of `running_audits`, or None if it has no work.
+
+    `is_readable` tells for each worker whether that auditor can read its shard. Workers must not know `secret`.
+    """
+    if (audit := _select_audit(state, is_readable, policy, secret)) is None:
+        return state, None
+    pins = {worker: pin for worker, pin in state.pins.items() if pin is not audit}
+    running_audits = state.running_audits | {state.audit_count: audit}
+    next_state = replace(state, pins=pins, running_audits=running_audits, audit_count=state.audit_count + 1)
+    return next_state, state.audit_count
+
+
+def list_retained_rounds(state: AuditState) -> dict[int, set[int]]:
+    """Returns by worker the rounds whose starting states it must keep, beyond its last RETAINED_STATE_COUNT."""
+    rounds: dict[int, set[int]] = {}
+    for audit in (*state.pins.values(), *state.running_audits.values()):
+        rounds.setdefault(audit.worker, set()).update(audit.rounds)
+    return rounds

@@ -1,0 +1,47 @@
+"""The parameters of the audited rule. journal/audit-rule.md has what each gains by itself."""
+
+from msgspec import Struct
+
+
+class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The simulator varies these. They are not settings of a run."""
+
+    # Weights
+    hold_score: float = 2.0
+    """Above this score, a contribution keeps `(hold_score / score) ** 2` of its weight in that round."""
+    max_reset_rate: float = 0.03
+    """Above this moving average of resets per round, a worker keeps `(max_reset_rate / rate) ** 2` of its weight."""
+    filters_tensors: bool = True
+    tensor_exemption_round_count: int = 100
+    """How long the tensor filter spares a worker that has passed the audit of a filtered round."""
+
+    # Picks
+    suspect_score: float = 1.3
+    """Above this score, a round is pinned."""
+    suspect_resemblance: float = 3.0
+    """So is a round with a higher resemblance to a worker that has failed an audit."""
+    suspect_share: float = 0.25
+    """The probability that a pick goes to the top suspect, if there is one."""
+    alert_suspect_share: float = 0.8
+    """Replaces `suspect_share` for `alert_round_count` rounds after a failed audit."""
+    alert_round_count: int = 20
+    size_share: float = 0.5
+    """The part of the random picks that follows the shard sizes. The rest follows the capped weights."""
+    always_audited_weight: float = 0.1
+    """A worker with a larger share of the weight gets every random pick until its round is under audit."""
+    replays_previous_round: bool = True
+    """Whether a suspect's previous contribution is replayed too."""
+    ranks_unclipped: bool = True
+    """Whether a suspect's priority includes what the clip removed, and what its reported learning rate amplifies."""
+
+    # Verdicts
+    correction_tolerance: float = 0.05
+    """Of the drift correction's effect on one update, in spreads, beyond what quantization explains."""
+    distrusts_resets: bool = True
+    """Whether an audit raises no allowance soon after a reset, or after a missing state or a wrong correction."""
+    recovery_decay: float = 0.3
+    """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
+    corrections have absorbed the attack, and would go on to apply five times as much of it."""
+    recovery_round_count: int = 2
+    replaces_irregular_workers: bool = True
+    """Whether spares take over from workers that keep missing rounds, resetting or taking few steps."""

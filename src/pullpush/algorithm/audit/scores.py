@@ -1,0 +1,111 @@
+"""Measures how much each worker's update has changed, against what is usual or verified for that worker."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from pullpush.algorithm.audit.inputs import AuditInputs, draw_uniform
+from pullpush.algorithm.audit.state import AuditState
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
+from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
+
+FAST_RATE = 0.15
+SLOW_RATE = 0.05
+"""Of each worker's two moving averages of deviations. Its allowances also follow its biases at SLOW_RATE."""
+MAX_ALLOWANCE_RATIO = 1.5
+"""Without an audit, an allowance follows a bias only up to this multiple of itself: it grows by 2.5% a round."""
+MAX_REFERENCE_COUNT = 256
+"""A worker is compared with at most this many others, a secret sample, so that time is linear in the fleet."""
+_INTEGER_NORM = 4000
+"""With rounding, a row's norm stays below 2 ** 12, so every partial sum of an inner product is exact in float32."""
+_MIN_MEDIAN_BIAS = 1e-6  # Identical updates have no bias.
+_DEVIATIONS_PER_MEDIAN_DEVIATION = 1.48  # in a normal distribution
+
+
+@dataclass(frozen=True)
+class Scores:
+    """Row i of each array belongs to contribution i."""
+
+    values: Doubles
+    """The largest ratio of a bias to its allowance."""
+    biases: Doubles
+    resemblances: Doubles
+    """The largest projection on a failed worker's signature, in robust standard deviations of all projections."""
+
+
+def _select_references(contribution_count: int, round_number: int, secret: bytes) -> Indices:
+    """Returns the ascending indices of the contributions that all are compared with."""
+    keys = draw_uniform(secret, f"references {round_number}", contribution_count)
+    return np.sort(np.argsort(keys, kind="stable")[:MAX_REFERENCE_COUNT])
+
+
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles, references: Indices) -> Floats:
+    """Returns each clipped sketch minus its share of the median one, in units of the median distance between them."""
+    scale = max(sketches.max(), -sketches.min())
+    deviations = (sketches / (scale or 1.0)).astype(np.float32)
+    center = compute_trimmed_mean(deviations[references], len(references))
+    fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1).astype(np.float32)
+    deviations -= fractions[:, None] * center
+    # The lower bound keeps rounding errors among identical updates from counting as deviations.
+    deviations /= np.float32(max(np.sqrt(np.median(compute_inner_products(deviations, deviations))), 1e-4))
+    return deviations
+
+
+def _compute_group_biases(rows: Floats, references: Indices, group_size: int) -> tuple[Doubles, Doubles]:
+    """Returns each row's mean inner product with itself and the `group_size - 1` most similar rows, and with itself."""
+    squared_norms = compute_inner_products(rows, rows)
+    neighbor_count = min(round((group_size - 1) * len(references) / len(rows)), len(references) - 1)
+    if not neighbor_count:
+        return squared_norms, squared_norms
+    units = (np.sqrt(squared_norms) / _INTEGER_NORM + 1e-20).astype(np.float32)
+    integers = np.rint(rows / units[:, None])
+    products = integers @ integers[references].T  # exact, so it does not depend on the order in which BLAS sums
+    products *= units[references]
+    products[references, np.arange(len(references))] = -np.inf
+    products.sort(axis=1)
+    means = products[:, -neighbor_count:].astype(np.float64).mean(axis=1) * units
+    return (squared_norms + (group_size - 1) * means) / group_size, squared_norms
+
+
+def compute_biases(changes: Floats, recent_changes: Floats, references: Indices, group_size: int) -> Doubles:
+    """Returns three statistics per contribution, each relative to the median contribution's.
+
+    They are the bias of its group in this round, the same over the recent rounds, and its own recent bias.
+    """
+    round_biases, _ = _compute_group_biases(changes, references, group_size)
+    biases = np.column_stack([round_biases, *_compute_group_biases(recent_changes, references, group_size)])
+    relative_biases: Doubles = biases / np.maximum(np.median(biases, axis=0), _MIN_MEDIAN_BIAS)
+    return relative_biases
+
+
+def _compute_resemblances(rows: Floats, signatures: Floats) -> Doubles:
+    if not len(signatures):
+        return np.zeros(len(rows))
+    projections = multiply_arrays(rows, signatures.T).astype(np.float64)
+    projections -= np.median(projections, axis=0)
+    projections /= _DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(projections), axis=0) + 1e-12
+    resemblances: Doubles = np.maximum(projections.max(axis=1), 0)
+    return resemblances
+
+
+def update_scores(state: AuditState, inputs: AuditInputs, sketches: Doubles, group_size: int, secret: bytes) -> Scores:
+    """Takes the clipped sketches. Advances the moving averages and the allowances in the tables of `state`."""
+    workers, histories, allowances = inputs.sealed.workers, state.histories, state.standings.allowances
+    references = _select_references(len(workers), inputs.round_number, secret)
+    deviations = _compute_deviations(sketches, inputs.sealed.step_fractions, references)
+    averages, baselines = histories.averages[workers], histories.baselines[workers]
+    averages += np.float32(FAST_RATE) * (deviations - averages)
+    changes = deviations - baselines
+    biases = compute_biases(changes, averages - baselines, references, group_size)
+    limits = 1 + allowances[workers]
+    scores = np.maximum((biases / limits).max(axis=1), 1e-6)
+
+    # Nothing is verified without an auditor, so a worker must not be able to make a change its usual behavior.
+    rates = SLOW_RATE * inputs.has_auditor[workers]
+    # The baseline does not follow a change that is far above the allowance, or it would hide that change.
+    baselines += (rates * np.minimum(MAX_ALLOWANCE_RATIO / scores, 1)).astype(np.float32)[:, None] * changes
+    allowances[workers] += rates[:, None] * (np.clip(biases, 1, MAX_ALLOWANCE_RATIO * limits) - limits)
+    histories.averages[workers], histories.baselines[workers] = averages, baselines
+    resemblances = np.maximum(*(_compute_resemblances(rows, state.signatures) for rows in (changes, averages)))
+    return Scores(scores, biases, resemblances)

@@ -1,0 +1,82 @@
+"""Decides which indices spares take over. No replay objects to silence, to resets or to few steps, so these count."""
+
+from enum import StrEnum
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from pullpush.algorithm.audit.inputs import AuditInputs
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.state import AuditState, Histories, Standings, Status, copy_table, void_audits
+from pullpush.algorithm.audit.verdicts import MAX_FAILURE_COUNT
+from pullpush.algorithm.kernels import Doubles
+
+AVERAGING_RATE = 0.02
+MAX_ABSENCE_RATE = 0.3
+"""Above the median worker's. A worker reaches it after 18 missed rounds in a row, which outlasts a restart."""
+SPARE_START_ROUND_COUNT = 100
+"""A spare does not count as absent for this long, or a slow start would use up one spare after another."""
+MAX_RESET_RATE = 0.05
+"""A worker reaches it after 3 resets in a row, or with one in every 25 rounds."""
+MAX_SHORT_ROUND_RATE = 0.3
+SHORT_ROUND_FRACTION = 0.25
+"""Of the median worker's steps. An honest straggler takes a third of them, and the default minimum is a tenth."""
+
+
+class ReplacementReason(StrEnum):
+    """In the order in which spares are handed out."""
+
+    CONVICTED = "convicted"
+    MISSING_STATES = "missing_states"
+    WRONG_CORRECTIONS = "wrong_corrections"
+    RESETS = "resets"
+    ABSENT = "absent"
+    FEW_STEPS = "few_steps"
+
+
+def update_irregularities(histories: Histories, standings: Standings, inputs: AuditInputs) -> None:
+    """Advances the rates of absence, resets and short rounds in `histories`, before it has this round's last_rounds."""
+    sealed = inputs.sealed
+    events = np.zeros((3, sealed.worker_count))
+    is_starting = (histories.last_rounds == 0) & (standings.voided_rounds > 0)
+    is_starting &= inputs.round_number <= standings.voided_rounds + SPARE_START_ROUND_COUNT
+    events[0] = inputs.is_in_use & ~is_starting
+    events[0, sealed.workers] = 0
+    events[1, sealed.workers] = inputs.is_reset & (histories.last_rounds[sealed.workers] > 0)
+    events[2, sealed.workers] = sealed.step_fractions < SHORT_ROUND_FRACTION * np.median(sealed.step_fractions)
+    all_rates = histories.absence_rates, histories.reset_rates, histories.short_round_rates
+    for rates, values in zip(all_rates, events, strict=True):
+        rates += AVERAGING_RATE * (values - rates)
+
+
+def list_replacements(
+    state: AuditState, shard_sizes: Doubles, policy: AuditPolicy
+) -> list[tuple[int, ReplacementReason]]:
+    """Returns the workers whose indices spares should take over: by reason, and then the largest shard first."""
+    histories, standings = state.histories, state.standings
+    masks = {
+        ReplacementReason.CONVICTED: standings.statuses == Status.CONVICTED,
+        ReplacementReason.MISSING_STATES: standings.statuses == Status.RETIRED,
+        ReplacementReason.WRONG_CORRECTIONS: standings.correction_failure_counts >= MAX_FAILURE_COUNT,
+    }
+    if policy.replaces_irregular_workers:
+        absence_excesses = histories.absence_rates - np.median(histories.absence_rates)
+        masks[ReplacementReason.RESETS] = histories.reset_rates > MAX_RESET_RATE
+        masks[ReplacementReason.ABSENT] = absence_excesses > MAX_ABSENCE_RATE
+        masks[ReplacementReason.FEW_STEPS] = histories.short_round_rates > MAX_SHORT_ROUND_RATE
+    reasons: dict[int, ReplacementReason] = {}
+    for reason, mask in masks.items():
+        for worker in sorted(np.flatnonzero(mask).tolist(), key=lambda index: -shard_sizes[index]):
+            reasons.setdefault(worker, reason)
+    return list(reasons.items())
+
+
+def replace_worker(state: AuditState, worker: int) -> AuditState:
+    """Returns the state once the index `worker` has a new host, which inherits nothing and must start from a reset."""
+    if worker >= len(state.standings.statuses):  # The index was added after the last round.
+        return state
+    histories, standings = copy_table(state.histories), copy_table(state.standings)
+    for rows in (*astuple(histories), *astuple(standings)):
+        rows[worker] = 0
+    standings.unaudited_round_counts[worker] = state.standings.unaudited_round_counts[worker]
+    return void_audits(replace(state, histories=histories, standings=standings), worker)

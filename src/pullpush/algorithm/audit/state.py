@@ -1,0 +1,233 @@
+"""All that the audited rule keeps between calls. No function writes to a state that it was given."""
+
+from enum import IntEnum
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import asdict, replace
+
+from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.rules.filter_state import MAX_TENSOR_SUM_COUNT
+from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
+
+BIAS_COUNT = 3
+CORRECTION_SKETCH_SIZE = 8
+"""Values per tensor. A forged correction must hide from all tensors' values, whose projection is secret."""
+
+
+class Status(IntEnum):
+    """Only an ACTIVE worker has weight."""
+
+    ACTIVE = 0
+    SUSPENDED = 1
+    """Until it passes the audit of a later round."""
+    MISMATCHED = 2
+    """Until a second replay confirms or refutes the mismatch."""
+    RETIRED = 3
+    """It has twice failed to provide its state. Only a spare restores the index."""
+    CONVICTED = 4
+
+
+class Histories(Struct, frozen=True, kw_only=True):
+    """What each worker's uploads imply. Every array has a row per worker, which is zero for a new one."""
+
+    averages: Floats
+    """The fast moving average of its deviations from the median update."""
+    baselines: Floats
+    """The slow one."""
+    tensor_sums: Floats
+    tensor_cosines: Floats
+    corrections: Floats
+    """[worker, tensor, CORRECTION_SKETCH_SIZE]: the sketch of its drift correction."""
+    correction_error_sums: Floats
+    """[worker, tensor]: the error of that sketch which quantization can explain, in the part that can repeat."""
+    correction_variances: Floats
+    """The square of the other part."""
+    peak_rates: Floats
+    """[worker, tensor]: as in ConsensusState."""
+    last_rates: Doubles
+    """This and the next two are by [worker, tensor], of its last contribution."""
+    last_gains: Doubles
+    last_norms: Floats
+    correction_uncertainties: Doubles
+    """Widens the tolerance of a correction that contains rounds which this state has not seen."""
+    last_rounds: Indices
+    """The round of its last contribution, or 0."""
+    absence_rates: Doubles
+    """This and the next two are moving averages of events per round."""
+    reset_rates: Doubles
+    short_round_rates: Doubles
+
+
+class Standings(Struct, frozen=True, kw_only=True):
+    """What audits change. Every array has a row per worker, which is zero for a new one."""
+
+    statuses: Indices
+    """Values of Status."""
+    allowances: Doubles
+    """[worker, BIAS_COUNT]: by how much its usual or verified biases exceed the median worker's, which are 1."""
+    cleared_resemblances: Doubles
+    """The resemblance to a failed worker at which it has passed an audit."""
+    tensor_exemption_ends: Indices
+    """The last round in which the tensor filter spares it."""
+    has_valid_state: Mask
+    """If False, it must reset, and has no weight until a header says that it has."""
+    voided_rounds: Indices
+    """Rounds up to this one are not audited: they were another host's, or their states are known to be missing."""
+    verified_rounds: Indices
+    """The newest round whose audit it passed."""
+    missing_state_counts: Indices
+    correction_failure_counts: Indices
+    unaudited_round_counts: Indices
+    """The consecutive rounds in which no auditor could read its shard."""
+
+
+class Evidence(Struct, frozen=True, kw_only=True):
+    """What a verdict on one round would need. Row i of each array belongs to contribution i."""
+
+    round_number: int
+    workers: Indices
+    previous_rounds: Indices
+    """The contribution that produced this one's starting state, or 0 after a reset."""
+    nominal_weights: Doubles
+    pick_shares: Doubles
+    priorities: Doubles
+    """Positive for a suspect."""
+    biases: Doubles
+    resemblances: Doubles
+    is_tensor_filtered: Mask
+    corrections: Floats
+    """The expected sketch of the drift correction after this round."""
+    correction_scales: Floats
+    """[contribution, tensor]: converts an error of that sketch to units of its tolerance."""
+
+
+class Audit(Struct, frozen=True, kw_only=True):
+    """One row of Evidence. An auditor needs only `worker` and `rounds`."""
+
+    worker: int
+    rounds: tuple[int, ...]
+    """The contributions to replay, in order. The last is the picked one."""
+    is_suspect: bool
+    """Only a suspect's audit can raise its allowances."""
+    priority: float
+    biases: Doubles
+    resemblance: float
+    is_tensor_filtered: bool
+    correction: Floats
+    correction_scales: Floats
+    has_mismatched: bool = False
+
+
+class AuditState(Struct, frozen=True, kw_only=True):
+    """The state after round `round_number` and the audits that have started or ended since."""
+
+    round_number: int = 0
+    aggregate_count: int = 0
+    """The rounds that this state has seen."""
+    histories: Histories
+    standings: Standings
+    damping: Floats
+    """The values of a FilterState without workers."""
+    newest_evidence: Evidence | None = None
+    """Of `round_number`. Workers must not learn of a pick or a pin in it, as they have not committed to its result."""
+    revealable_evidence: Evidence | None = None
+    """Of the round before."""
+    pins: dict[int, Audit] = {}
+    """By worker: its most suspicious round that awaits an auditor, or one that awaits its second replay."""
+    running_audits: dict[int, Audit] = {}
+    """By audit id."""
+    audit_count: int = 0
+    """The audits started so far, and the next id."""
+    signatures: Floats
+    """Recent deviations of the workers that last failed an audit, a sketch per row."""
+    failure_round: int | None = None
+    """The value of `round_number` when an audit last failed."""
+    convicted_workers: tuple[int, ...] = ()
+    """Ascending indices, also those that a spare has since taken over."""
+
+
+def create_state(worker_count: int, tensor_count: int) -> AuditState:
+    """Returns the state before round 1. A leader that has lost the state can also continue from this one."""
+
+    def create_rows(*shape: int, dtype: type = np.float64) -> Any:
+        return np.zeros((worker_count, *shape), dtype)
+
+    sum_count = min(tensor_count, MAX_TENSOR_SUM_COUNT)
+    histories = Histories(
+        averages=create_rows(SKETCH_SIZE, dtype=np.float32),
+        baselines=create_rows(SKETCH_SIZE, dtype=np.float32),
+        tensor_sums=create_rows(sum_count, TENSOR_SKETCH_SIZE, dtype=np.float32),
+        tensor_cosines=create_rows(sum_count, dtype=np.float32),
+        corrections=create_rows(tensor_count, CORRECTION_SKETCH_SIZE, dtype=np.float32),
+        correction_error_sums=create_rows(tensor_count, dtype=np.float32),
+        correction_variances=create_rows(tensor_count, dtype=np.float32),
+        peak_rates=create_rows(tensor_count, dtype=np.float32),
+        last_rates=create_rows(tensor_count),
+        last_gains=create_rows(tensor_count),
+        last_norms=create_rows(tensor_count, dtype=np.float32),
+        correction_uncertainties=create_rows(),
+        last_rounds=create_rows(dtype=np.int64),
+        absence_rates=create_rows(),
+        reset_rates=create_rows(),
+        short_round_rates=create_rows(),
+    )
+    standings = Standings(
+        statuses=create_rows(dtype=np.int64),
+        allowances=create_rows(BIAS_COUNT),
+        cleared_resemblances=create_rows(),
+        tensor_exemption_ends=create_rows(dtype=np.int64),
+        has_valid_state=create_rows(dtype=np.bool_),
+        voided_rounds=create_rows(dtype=np.int64),
+        verified_rounds=create_rows(dtype=np.int64),
+        missing_state_counts=create_rows(dtype=np.int64),
+        correction_failure_counts=create_rows(dtype=np.int64),
+        unaudited_round_counts=create_rows(dtype=np.int64),
+    )
+    signatures = np.zeros((0, SKETCH_SIZE), np.float32)
+    return AuditState(histories=histories, standings=standings, damping=EMPTY_RULE_STATE, signatures=signatures)
+
+
+_Table = TypeVar("_Table", Histories, Standings)
+
+
+def copy_table(table: _Table, worker_count: int = 0) -> _Table:
+    """Returns a copy that the caller may write to, with zero rows appended up to `worker_count`."""
+    arrays: dict[str, Any] = {}
+    rows: Any
+    for name, rows in asdict(table).items():
+        added_rows = np.zeros((max(worker_count - len(rows), 0), *rows.shape[1:]), rows.dtype)
+        arrays[name] = np.concatenate([rows, added_rows])
+    return replace(table, **arrays)
+
+
+def void_audits(state: AuditState, worker: int) -> AuditState:
+    """Returns `state` without the pin and the audits of `worker`, none of whose past rounds can be picked again."""
+    standings = copy_table(state.standings)
+    standings.voided_rounds[worker] = state.round_number
+    pins = {index: audit for index, audit in state.pins.items() if index != worker}
+    running_audits = {audit_id: audit for audit_id, audit in state.running_audits.items() if audit.worker != worker}
+    return replace(state, standings=standings, pins=pins, running_audits=running_audits)
+
+
+def _encode_array(array: Any) -> tuple[str, tuple[int, ...], memoryview]:
+    return array.dtype.str, array.shape, array.ravel().view(np.uint8).data
+
+
+def _decode_array(_: type, fields: Any) -> Any:
+    dtype, shape, data = fields
+    return np.frombuffer(data, dtype).reshape(shape)
+
+
+def encode_state(state: AuditState) -> bytes:
+    """Returns MessagePack."""
+    return msgspec.msgpack.encode(state, enc_hook=_encode_array)
+
+
+def decode_state(data: bytes) -> AuditState:
+    """Inverts `encode_state`. The arrays are read-only. Raises msgspec.DecodeError if `data` is not a state."""
+    return msgspec.msgpack.decode(data, type=AuditState, dec_hook=_decode_array)

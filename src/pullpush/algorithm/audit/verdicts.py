@@ -1,0 +1,157 @@
+"""Turns the result of a replay into a verdict. Only a mismatch that two replays have found convicts."""
+
+from dataclasses import dataclass
+from enum import StrEnum
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.corrections import measure_correction_error
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.state import Audit, AuditState, Status, copy_table, void_audits
+from pullpush.algorithm.kernels import Floats
+
+MAX_FAILURE_COUNT = 2
+"""At this many missing states, or wrong corrections, a worker loses its index to a spare."""
+MAX_SIGNATURE_COUNT = 32
+DEGRADED_ROUND_COUNT = 50
+"""A run is degraded once a shard has had no auditor for this many rounds."""
+
+
+class Outcome(StrEnum):
+    """What an auditor reports."""
+
+    MATCH = "match"
+    """Every replayed round gave the hashes and the header that the worker had committed to."""
+    MISMATCH = "mismatch"
+    MISSING_STATE = "missing_state"
+    """The auditor was reachable, and the worker did not provide a state with the committed hash in time."""
+    LOST = "lost"
+    """The auditor failed or timed out, which says nothing about the worker."""
+
+
+@dataclass(frozen=True)
+class ReplayResult:
+    """An auditor replays an audit's rounds in order, and stops at the first that does not match."""
+
+    outcome: Outcome
+    mismatched_round: int | None = None
+    """Required with MISMATCH."""
+    correction_sketches: Floats | None = None
+    """Required with MATCH: the tensor sketches of the drift correction with which the last replay ended."""
+
+
+class Verdict(StrEnum):
+    """What `apply_result` decided."""
+
+    PASSED = "passed"
+    NONE = "none"
+    """The audit was lost or void, or its two replays disagree."""
+    REPEAT = "repeat"
+    SUSPENDED = "suspended"
+    RESET = "reset"
+    """The worker is suspended, and must reset its state."""
+    RETIRED = "retired"
+    CONVICTED = "convicted"
+
+
+def _set_status(state: AuditState, worker: int, status: Status) -> AuditState:
+    standings = copy_table(state.standings)
+    standings.statuses[worker] = status
+    return replace(state, standings=standings)
+
+
+def _raise_alert(state: AuditState, worker: int) -> AuditState:
+    """Makes suspects of the workers that resemble `worker`."""
+    average = state.histories.averages[worker]
+    signatures = np.vstack([state.signatures, average, average - state.histories.baselines[worker]])
+    return replace(state, signatures=signatures[-MAX_SIGNATURE_COUNT:], failure_round=state.round_number)
+
+
+def _apply_pass(state: AuditState, audit: Audit, policy: AuditPolicy) -> AuditState:
+    worker = audit.worker
+    standings = copy_table(state.standings)
+    standings.verified_rounds[worker] = max(standings.verified_rounds[worker], audit.rounds[-1])
+    if audit.is_suspect:  # A single round also matches if its starting state was forged.
+        standings.statuses[worker] = Status.ACTIVE
+        standings.allowances[worker] = np.maximum(standings.allowances[worker], audit.biases - 1)
+        standings.cleared_resemblances[worker] = max(standings.cleared_resemblances[worker], audit.resemblance)
+        if audit.is_tensor_filtered:
+            standings.tensor_exemption_ends[worker] = state.round_number + policy.tensor_exemption_round_count
+    return replace(state, standings=standings)
+
+
+def _apply_failure(state: AuditState, worker: int, *, is_state_missing: bool) -> tuple[AuditState, Verdict]:
+    state = void_audits(state, worker)  # One crash must count once, however many of its rounds were picked.
+    standings = copy_table(state.standings)
+    standings.statuses[worker] = Status.SUSPENDED
+    verdict = Verdict.SUSPENDED if is_state_missing else Verdict.RESET
+    if is_state_missing:
+        standings.missing_state_counts[worker] += 1
+        if standings.missing_state_counts[worker] >= MAX_FAILURE_COUNT:
+            standings.statuses[worker], verdict = Status.RETIRED, Verdict.RETIRED
+    else:
+        standings.correction_failure_counts[worker] += 1
+        standings.has_valid_state[worker] = False
+    return replace(state, standings=standings), verdict
+
+
+def apply_result(
+    state: AuditState, audit_id: int, result: ReplayResult, policy: AuditPolicy
+) -> tuple[AuditState, Verdict]:
+    """Ends an audit. The result of one that is not running changes nothing, so a result may be delivered twice."""
+    if (audit := state.running_audits.get(audit_id)) is None:
+        return state, Verdict.NONE
+    worker, outcome, correction_sketches = audit.worker, result.outcome, result.correction_sketches
+    if outcome == Outcome.MISMATCH and result.mismatched_round not in audit.rounds:
+        raise ValueError(f"mismatched_round {result.mismatched_round} is not among the rounds {audit.rounds}")
+    if outcome == Outcome.MATCH and correction_sketches is None:
+        raise ValueError(f"audit {audit_id} has the outcome {outcome}, but correction_sketches is None")
+    state = replace(
+        state, running_audits={key: other for key, other in state.running_audits.items() if key != audit_id}
+    )
+    if outcome == Outcome.LOST:
+        pin = state.pins.get(worker)
+        if audit.has_mismatched or (audit.is_suspect and (pin is None or pin.priority < audit.priority)):
+            state = replace(state, pins=state.pins | {worker: audit})
+        return state, Verdict.NONE
+    if outcome == Outcome.MISSING_STATE:
+        return _apply_failure(_raise_alert(state, worker), worker, is_state_missing=True)
+    if outcome == Outcome.MISMATCH and audit.has_mismatched:
+        state = replace(state, convicted_workers=tuple(sorted({*state.convicted_workers, worker})))
+        return _set_status(state, worker, Status.CONVICTED), Verdict.CONVICTED
+    if outcome == Outcome.MISMATCH:
+        state = _set_status(void_audits(_raise_alert(state, worker), worker), worker, Status.MISMATCHED)
+        repeat = replace(audit, rounds=(result.mismatched_round,), has_mismatched=True)
+        return replace(state, pins=state.pins | {worker: repeat}), Verdict.REPEAT
+    if audit.has_mismatched:  # One of the two auditors is faulty, so a later round decides.
+        return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
+    if correction_sketches is None or not measure_correction_error(audit, correction_sketches) <= 1:
+        return _apply_failure(_raise_alert(state, worker), worker, is_state_missing=False)
+    return _apply_pass(state, audit, policy), Verdict.PASSED
+
+
+def find_pause_reason(state: AuditState, byzantine_count: int) -> str | None:
+    """Returns why the run must pause until the operator pardons workers, or None."""
+    limit = max(byzantine_count, 1)
+    if len(state.convicted_workers) <= limit:
+        return None
+    return (
+        f"workers {list(state.convicted_workers)} were convicted, which is more than max(f, 1) = {limit}; "
+        "the auditors' environment probably differs from the workers'"
+    )
+
+
+def pardon_worker(state: AuditState, worker: int) -> AuditState:
+    """Withdraws a conviction. If no spare has taken the index, the worker has weight again after its next audit."""
+    if worker not in state.convicted_workers:
+        raise ValueError(f"worker {worker} is not among the convicted workers {list(state.convicted_workers)}")
+    if state.standings.statuses[worker] == Status.CONVICTED:
+        state = _set_status(void_audits(state, worker), worker, Status.SUSPENDED)
+    return replace(state, convicted_workers=tuple(index for index in state.convicted_workers if index != worker))
+
+
+def list_unaudited_workers(state: AuditState) -> list[int]:
+    """Returns the workers whose shards have had no auditor for DEGRADED_ROUND_COUNT rounds or more."""
+    workers: list[int] = np.flatnonzero(state.standings.unaudited_round_counts >= DEGRADED_ROUND_COUNT).tolist()
+    return workers

@@ -1,0 +1,198 @@
+"""One round of the audited rule: the clip, the scores, the weights, and the evidence for later verdicts."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.corrections import ExpectedCorrections, update_corrections
+from pullpush.algorithm.audit.inputs import AuditInputs, Mask
+from pullpush.algorithm.audit.picks import update_pins
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.scores import Scores, update_scores
+from pullpush.algorithm.audit.spares import update_irregularities
+from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table
+from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.rules.clipping import compute_clip
+from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.rules.interface import RuleResult
+from pullpush.algorithm.rules.mean import compute_weighted_mean
+from pullpush.algorithm.rules.spectral import compute_coverage
+from pullpush.algorithm.rules.tensor_filter import filter_tensors, normalize_tensor_trust
+from pullpush.algorithm.settings import ResolvedSettings
+
+CLEARED_RESEMBLANCE_DECAY = 0.98
+"""Per round. A worker is a suspect again only above the resemblance at which it passed."""
+TENSOR_SUSPECT_TRUST = 0.5
+TENSOR_SUSPECT_SCORE = 3.0
+"""A worker with under TENSOR_SUSPECT_TRUST of its weight in some tensor ranks among the suspects with this score."""
+DISTRUST_ROUND_COUNT = 35
+"""For this long after a missing state or a wrong correction, an audit raises none of that worker's allowances."""
+DISTRUST_RESET_RATE = 0.01
+"""Nor does it above this moving average of resets, which lasts as long after one reset."""
+UNSEEN_ROUND_UNCERTAINTY = 1000.0
+"""After rounds that the state has not seen, this multiplies each correction's tolerance, and decays as it does."""
+_MIN_TRUST = 1e-12  # A score never takes a worker out of the quorum.
+
+
+@dataclass
+class _TensorState:
+    tensor_sums: Floats
+    tensor_cosines: Floats
+    aggregate_count: int
+
+
+@dataclass(frozen=True)
+class AuditedRound:
+    """The result of `weigh_round`."""
+
+    result: RuleResult
+    """Its `state` is contained in the next field, and need not be stored."""
+    state: AuditState
+    """Valid once the round has committed."""
+    scores: Doubles
+    correction_factor: float
+    """Every sealed worker multiplies its drift correction by this before it absorbs the aggregate."""
+
+
+def find_weightless(state: AuditState, inputs: AuditInputs) -> Mask:
+    """Returns which contributions `weigh_round` gives no weight. They are sealed, but must not count toward Q."""
+    standings = copy_table(state.standings, inputs.sealed.worker_count)
+    workers = inputs.sealed.workers
+    has_valid_state = standings.has_valid_state[workers] | inputs.is_reset | _has_unseen_rounds(state, inputs)
+    is_weightless: Mask = (standings.statuses[workers] != Status.ACTIVE) | ~has_valid_state
+    return is_weightless
+
+
+def _has_unseen_rounds(state: AuditState, inputs: AuditInputs) -> bool:
+    return inputs.round_number > state.round_number + 1
+
+
+def _begin_round(state: AuditState, inputs: AuditInputs) -> AuditState:
+    """Returns the state of this round, whose tables are writable copies with a row for every worker."""
+    if inputs.round_number <= state.round_number:
+        raise ValueError(f"round_number {inputs.round_number} is not after the state's round {state.round_number}")
+    if inputs.sealed.worker_count < len(state.standings.statuses):
+        counts = f"{inputs.sealed.worker_count} is below the state's {len(state.standings.statuses)}"
+        raise ValueError(f"worker_count {counts}; an index that is drained keeps its row")
+    histories = copy_table(state.histories, inputs.sealed.worker_count)
+    standings = copy_table(state.standings, inputs.sealed.worker_count)
+    if _has_unseen_rounds(state, inputs):
+        histories.correction_uncertainties[:] = UNSEEN_ROUND_UNCERTAINTY
+        histories.last_rounds[:] = 0
+        standings.has_valid_state[:] = True
+        # No worker was told to keep the states of the rounds that this state would pick.
+        state = replace(state, newest_evidence=None, pins={}, running_audits={})
+        standings.statuses[standings.statuses == Status.MISMATCHED] = Status.SUSPENDED
+    workers = inputs.sealed.workers
+    standings.has_valid_state[workers[inputs.is_reset]] = True
+    standings.voided_rounds[workers[~standings.has_valid_state[workers]]] = inputs.round_number
+    standings.unaudited_round_counts[:] = (standings.unaudited_round_counts + 1) * ~inputs.has_auditor
+    standings.cleared_resemblances[:] *= CLEARED_RESEMBLANCE_DECAY
+    update_irregularities(histories, standings, inputs)
+    return replace(state, round_number=inputs.round_number, histories=histories, standings=standings)
+
+
+def _compute_tensor_trust(
+    state: AuditState, inputs: AuditInputs, sketches: Doubles, clip_factors: Doubles, trust: Doubles, group_size: int
+) -> Doubles:
+    """Runs the default rule's tensor filter, which sees a shift that is too small a part of the update for a score."""
+    sealed, histories = inputs.sealed, state.histories
+    tensor_state = _TensorState(histories.tensor_sums, histories.tensor_cosines, state.aggregate_count)
+    coverage, _ = compute_coverage(sketches, sealed.step_fractions, trust)
+    tensor_trust = filter_tensors(tensor_state, sealed, clip_factors, coverage, trust, group_size)
+    tensor_trust[state.standings.tensor_exemption_ends[sealed.workers] >= inputs.round_number] = 1
+    return tensor_trust
+
+
+def _create_evidence(
+    state: AuditState,
+    inputs: AuditInputs,
+    policy: AuditPolicy,
+    *,
+    scores: Scores,
+    corrections: ExpectedCorrections,
+    clip_factors: Doubles,
+    is_tensor_filtered: Mask,
+) -> Evidence:
+    workers, histories, standings = inputs.sealed.workers, state.histories, state.standings
+    sizes = inputs.shard_sizes[workers]
+    nominal_weights = inputs.sealed.shard_weights / inputs.sealed.shard_weights.sum()
+    pick_shares = (1 - policy.size_share) * nominal_weights + policy.size_share * sizes / sizes.sum()
+
+    suspicions = np.maximum(scores.values, TENSOR_SUSPECT_SCORE * is_tensor_filtered)
+    if policy.ranks_unclipped:
+        # The whole upload enters the drift correction, which sends it again in later rounds that replay exactly.
+        suspicions *= np.square(corrections.gain_ratios / np.maximum(clip_factors, 1e-6))
+    cleared_resemblances = policy.suspect_score * standings.cleared_resemblances[workers]
+    is_similar = scores.resemblances > np.maximum(policy.suspect_resemblance, cleared_resemblances)
+    excesses = (suspicions - 1) * (suspicions > policy.suspect_score) + scores.resemblances * is_similar
+
+    # A worker can cause a large bias at will, through a reset or in rounds whose states it has withheld.
+    is_distrusted = (standings.missing_state_counts + standings.correction_failure_counts)[workers] > 0
+    is_distrusted &= inputs.round_number <= standings.voided_rounds[workers] + DISTRUST_ROUND_COUNT
+    is_distrusted |= histories.reset_rates[workers] > DISTRUST_RESET_RATE
+    is_distrusted &= policy.distrusts_resets
+    return Evidence(
+        round_number=inputs.round_number,
+        workers=workers.copy(),
+        previous_rounds=histories.last_rounds[workers] * ~inputs.is_reset,
+        nominal_weights=nominal_weights,
+        pick_shares=pick_shares,
+        priorities=pick_shares * np.square(excesses),
+        biases=scores.biases * ~is_distrusted[:, None],
+        resemblances=scores.resemblances,
+        is_tensor_filtered=is_tensor_filtered & ~is_distrusted,
+        corrections=corrections.sketches,
+        correction_scales=corrections.scales,
+    )
+
+
+def weigh_round(
+    state: AuditState, inputs: AuditInputs, settings: ResolvedSettings, policy: AuditPolicy, secret: bytes
+) -> AuditedRound:
+    """Returns the weights of a round, with the same bits on every CPU. Workers must not know `secret`."""
+    is_weightless = find_weightless(state, inputs)
+    if is_weightless.all():
+        raise ValueError(f"none of the {len(is_weightless)} contributions to round {inputs.round_number} has weight")
+    state = _begin_round(state, inputs)
+    sealed = inputs.sealed
+    byzantine_count = settings.get_byzantine_count(int(inputs.is_in_use.sum()))
+    group_size = min(byzantine_count, (len(sealed.workers) - 1) // 2)
+
+    # Scores
+    clip = compute_clip(sealed.squared_norms, byzantine_count)
+    sketches = sealed.sketches * clip.factors[:, None]
+    scores = update_scores(state, inputs, sketches, max(group_size, 1), secret)
+
+    # Weights
+    trust = np.maximum(np.square(np.minimum(policy.hold_score / scores.values, 1)), _MIN_TRUST)
+    reset_rates = state.histories.reset_rates[sealed.workers]
+    trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
+    tensor_factors = clip.compute_tensor_factors(clip.factors)
+    tensor_trust = np.ones_like(tensor_factors)
+    if group_size and policy.filters_tensors:
+        factors = clip.factors[:, None] * tensor_factors
+        tensor_trust = _compute_tensor_trust(state, inputs, sketches, factors, trust, group_size)
+        tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
+    damping = FilterState(state.damping, worker_count=1, tensor_count=0)
+    result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, clip.factors, tensor_factors)
+
+    # Evidence
+    is_recovering = state.failure_round and inputs.round_number <= state.failure_round + policy.recovery_round_count
+    correction_factor = policy.recovery_decay if is_recovering else 1.0
+    tolerance = policy.correction_tolerance * result.spread
+    corrections = update_corrections(state.histories, inputs, settings, result.weights, correction_factor, tolerance)
+    evidence = _create_evidence(
+        state,
+        inputs,
+        policy,
+        scores=scores,
+        corrections=corrections,
+        clip_factors=clip.factors,
+        is_tensor_filtered=tensor_trust.min(axis=1) < TENSOR_SUSPECT_TRUST,
+    )
+    state.histories.last_rounds[sealed.workers] = inputs.round_number
+    state = replace(state, aggregate_count=state.aggregate_count + 1, damping=result.state)
+    state = replace(state, newest_evidence=evidence, revealable_evidence=state.newest_evidence)
+    return AuditedRound(result, update_pins(state, policy), scores.values, correction_factor)

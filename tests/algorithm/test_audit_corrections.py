@@ -1,0 +1,111 @@
+"""The leader's sketch of each drift correction, against real ConsensusStates."""
+
+import numpy as np
+import pytest
+
+from harness.audit_fleet import SECRET
+from pullpush.algorithm.audit.corrections import measure_correction_error
+from pullpush.algorithm.audit.inputs import AuditInputs
+from pullpush.algorithm.audit.picks import assign_audit
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.state import create_state
+from pullpush.algorithm.audit.weights import weigh_round
+from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
+from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.defaults import resolve_settings
+from pullpush.algorithm.kernels import BLOCK_SIZE
+from pullpush.algorithm.rules.interface import RuleInputs
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
+from pullpush.algorithm.sketch import Projection
+
+WORKER_COUNT = 12
+BLOCK_TENSORS = np.repeat(np.arange(3), [6, 1, 3])
+SHARD_SIZES = np.linspace(1, 3, WORKER_COUNT)
+
+
+def compute_rates(round_number):
+    """Returns a rate per tensor: a warm-up and a collapse; a frozen start; and sudden drops and restarts."""
+    first_rate = min(round_number / 10, 1) * 0.7 ** max(round_number - 40, 0)
+    return np.array([first_rate, 0.1 * (round_number > 15), 0.01 ** (round_number // 12 % 2)])
+
+
+def measure_errors(bits, forged_round=None):
+    """Returns each audited worker's error by round. Workers miss rounds, reset and stop early at random."""
+    generator = np.random.default_rng(0)
+    settings = AlgorithmSettings(upload_bits=bits[0], download_bits=bits[1])
+    settings = resolve_settings(settings, worker_count=WORKER_COUNT, round_count=1500, local_steps=100)
+    policy = AuditPolicy(suspect_score=1e30, suspect_share=0.0)
+    workers = [ConsensusState(settings, BLOCK_TENSORS, gain) for gain in compute_gain_factors(settings, SHARD_SIZES)]
+    projection, state = Projection(1, BLOCK_TENSORS), create_state(WORKER_COUNT, 3)
+    model = np.zeros(len(BLOCK_TENSORS) * BLOCK_SIZE, np.float32)
+    biases = generator.standard_t(3, (WORKER_COUNT, len(model)))
+    is_reset, spread, errors, corrections = np.ones(WORKER_COUNT, bool), 0.0, {}, {}
+    for number in range(1, 61):
+        sealed = np.flatnonzero((generator.random(WORKER_COUNT) > 0.2) | (np.arange(WORKER_COUNT) == 0))
+        fractions = generator.choice([1, 1, 0.3], WORKER_COUNT)
+        rate_sums = np.outer(fractions * np.linspace(1, 2, WORKER_COUNT), compute_rates(number)).astype(np.float32)
+        payloads = []
+        for index, worker in enumerate(workers):
+            if index and generator.random() < 0.02:
+                worker.reset()
+                is_reset[index] = True
+            worker.begin_round(model, spread)
+            if index in sealed:
+                gradient = biases[index] + generator.standard_t(3, len(model))
+                worker.local += np.repeat(rate_sums[index, BLOCK_TENSORS], BLOCK_SIZE) * (gradient + worker.correction)
+                worker.record_work(rate_sums[index], fractions[index])
+                payloads.append(worker.encode_update())
+        measurements = [
+            np.array(rows) for rows in zip(*(projection.measure(p, bits[0]) for p in payloads), strict=True)
+        ]
+        rule_inputs = RuleInputs(
+            workers=sealed,
+            worker_count=WORKER_COUNT,
+            sketches=measurements[0].astype(np.float64),
+            squared_norms=measurements[1],
+            tensor_sketches=measurements[2],
+            shard_weights=compute_shard_weights(settings, SHARD_SIZES)[sealed],
+            step_fractions=fractions[sealed],
+            max_filtered_count=0,
+        )
+        inputs = AuditInputs(
+            round_number=number,
+            sealed=rule_inputs,
+            rate_sums=rate_sums[sealed].astype(np.float64),
+            is_reset=is_reset[sealed],
+            shard_sizes=SHARD_SIZES,
+            is_in_use=np.ones(WORKER_COUNT, bool),
+            has_auditor=np.ones(WORKER_COUNT, bool),
+        )
+        audited_round = weigh_round(state, inputs, settings, policy, SECRET)
+        state, spread, is_reset[sealed] = audited_round.state, audited_round.result.spread, False
+        update = compute_weighted_sum(payloads, bits[0], audited_round.result.weights[:, BLOCK_TENSORS], model.copy())
+        decode(encode(update, bits[1], dither_seed=number), bits[1], update)
+        for index in sealed:
+            workers[index].absorb_aggregate(update, model)
+            if (index, number) == (0, forged_round):
+                workers[0].correction[: 6 * BLOCK_SIZE] += 0.5 * spread / np.sqrt(6 * BLOCK_SIZE)
+            payload = encode(workers[index].compute_implied_correction(), 32)
+            corrections[index, number] = projection.measure(payload, 32)[2]
+
+        picked_state = state
+        while (assignment := assign_audit(picked_state, np.ones(WORKER_COUNT, bool), policy, SECRET))[1] is not None:
+            picked_state = assignment[0]
+        for audit in picked_state.running_audits.values():
+            key = audit.worker, audit.rounds[-1]
+            errors[key] = measure_correction_error(audit, corrections[key])
+    return errors
+
+
+@pytest.mark.parametrize("bits", [(4, 8), (4, 4), (8, 8), (32, 32)])
+def test_honest_corrections_stay_within_the_tolerance(bits):
+    errors = measure_errors(bits)
+    assert len(errors) > 500
+    assert max(errors.values()) < (1e-3 if bits == (32, 32) else 0.7)
+
+
+def test_forged_correction_of_half_a_spread_fails_in_later_rounds():
+    errors = measure_errors((4, 8), forged_round=25)
+    assert errors[0, 24] < 0.7
+    assert min(errors[0, number] for number in range(25, 35)) > 1

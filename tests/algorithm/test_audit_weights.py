@@ -1,0 +1,202 @@
+"""The audited rule's scores and weights."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from harness.audit_fleet import AuditFleet
+from pullpush.algorithm.audit import scores
+from pullpush.algorithm.audit.spares import replace_worker
+from pullpush.algorithm.audit.state import create_state
+from pullpush.algorithm.audit.verdicts import DEGRADED_ROUND_COUNT, Outcome, Verdict, list_unaudited_workers
+from pullpush.algorithm.audit.weights import find_weightless
+from pullpush.algorithm.rules import RULES
+
+
+def test_users_cannot_select_a_rule_that_nothing_verifies():
+    assert not [path for path in RULES.values() if "audit" in path]
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 3, 9, 40, 300])
+def test_honest_workers_keep_their_weight(worker_count):
+    fleet = AuditFleet(worker_count)
+    assert fleet.run_rounds(25).mean() > 0.95
+    np.testing.assert_allclose(fleet.audited_round.result.weights.sum(axis=0), 1, atol=0.02)
+
+
+def test_strike_at_the_clip_limit_loses_most_weight_in_its_own_round():
+    fleet = AuditFleet()
+    fleet.run_rounds(20)
+    fractions = fleet.run_rounds(shifts=dict.fromkeys(range(4), 100))
+    assert fractions[:4].max() * 100 < 0.3  # The clip alone leaves a norm of 1.25.
+    assert fractions[4:].min() > 0.9
+
+
+@pytest.mark.parametrize("worker_count", [200, 600])
+def test_group_scores_higher_than_one_worker_with_the_same_shift(worker_count):
+    """The larger fleet is compared with a sample of itself."""
+
+    def measure_score(attacker_count):
+        fleet = AuditFleet(worker_count)
+        fleet.run_rounds(5)
+        fleet.run_rounds(shifts=dict.fromkeys(range(attacker_count), 0.5))
+        return fleet.audited_round.scores[0]
+
+    assert measure_score(1) < 1.5
+    assert measure_score(worker_count // 10) > 2
+
+
+def test_group_biases_equal_those_of_a_float64_gram_matrix():
+    rows = np.random.default_rng(0).standard_normal((50, 1024), np.float32) * np.float32(
+        np.linspace(1, 1.2, 50)[:, None]
+    )
+    biases = scores.compute_biases(rows, rows, np.arange(50), group_size=5)
+    expected = np.sort(rows.astype(np.float64) @ rows.T)[:, -5:].mean(axis=1)
+    np.testing.assert_allclose(biases[:, 0], expected / np.median(expected), rtol=2e-3)
+
+
+def test_allowance_grows_by_at_most_two_and_a_half_percent_a_round():
+    fleet = AuditFleet()
+    fleet.run_rounds(10)
+    for _ in range(10):
+        limits = 1 + fleet.state.standings.allowances
+        fleet.run_rounds(shifts={0: 2})
+        assert (1 + fleet.state.standings.allowances <= 1.025 * limits + 1e-12).all()
+    assert fleet.state.standings.allowances[0].max() > 0.2
+
+
+def test_passed_audit_restores_an_honest_minority():
+    def measure_fraction(is_audited):
+        fleet = AuditFleet(suspect_share=1.0)
+        fleet.run_rounds(10)
+        for _ in range(8):
+            fleet.run_rounds(shifts={0: 0.7})
+            if is_audited and 0 in fleet.state.pins:
+                assert fleet.audit_worker(0) == Verdict.PASSED
+        return fleet.run_rounds(shifts={0: 0.7})[0]
+
+    assert measure_fraction(is_audited=False) < 0.6
+    assert measure_fraction(is_audited=True) > 0.95
+
+
+def test_bias_that_follows_a_reset_raises_no_allowance():
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(10)
+    fleet.run_rounds(resets=[0])
+    fleet.run_rounds(4, shifts={0: 1, 1: 1})
+    allowances = fleet.state.standings.allowances
+    assert [fleet.audit_worker(worker) for worker in (0, 1)] == [Verdict.PASSED] * 2
+    assert (fleet.state.standings.allowances[0] == allowances[0]).all()
+    assert fleet.state.standings.allowances[1].max() > 2 * allowances[1].max()
+
+
+def test_failed_audit_shrinks_every_correction_for_two_rounds():
+    fleet = AuditFleet()
+    fleet.run_rounds(5)
+    fleet.audit_worker(1)
+    fleet.run_rounds()
+    factors = [fleet.audited_round.correction_factor]
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    for _ in range(3):
+        fleet.run_rounds()
+        factors.append(fleet.audited_round.correction_factor)
+    assert factors == [1, 0.3, 0.3, 1]
+
+
+def test_worker_that_keeps_resetting_loses_its_weight():
+    fleet = AuditFleet()
+    fleet.run_rounds(5)
+    assert fleet.run_rounds(resets=[0])[0] == 1
+    assert fleet.run_rounds(10, resets=[0])[0] < 0.05
+
+
+def test_without_an_auditor_a_change_never_becomes_usual():
+    fleet = AuditFleet()
+    fleet.run_rounds(10)
+    allowances = fleet.state.standings.allowances
+    options = {"shifts": {0: 0.7, 1: -0.7}, "has_auditor": np.arange(40) != 0}
+    fleet.run_rounds(DEGRADED_ROUND_COUNT - 1, **options)
+    assert list_unaudited_workers(fleet.state) == []
+    fractions = fleet.run_rounds(**options)
+    assert list_unaudited_workers(fleet.state) == [0]
+    assert (fleet.state.standings.allowances[0] == allowances[0]).all()
+    assert fractions[0] < 0.2 < 0.9 < fractions[1]
+    fleet.run_rounds()
+    assert list_unaudited_workers(fleet.state) == []
+
+
+def test_tensor_filter_is_lifted_by_a_passed_audit_for_a_while():
+    fleet = AuditFleet(suspect_share=1.0, tensor_exemption_round_count=5)
+
+    def measure_tensor_fraction():
+        inputs = fleet.create_inputs()
+        inputs.sealed.tensor_sketches[0, 2] = 0.15
+        inputs.sealed.tensor_sketches[:, 2] *= 0.1
+        inputs.sealed.squared_norms[:, 2] *= 0.01
+        fleet.weigh_inputs(inputs)
+        weights = fleet.audited_round.result.weights
+        return weights[0, 2] / weights[0, 0]
+
+    assert [measure_tensor_fraction() for _ in range(10)][-1] < 0.1
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    fractions = [measure_tensor_fraction() for _ in range(6)]
+    assert min(fractions[:5]) > 0.9 > 0.1 > fractions[5]
+
+
+def test_absent_worker_keeps_its_history():
+    fleet = AuditFleet()
+    fleet.run_rounds(5)
+    before = fleet.state
+    fleet.run_rounds(5, absent=[3])
+    for name in ("averages", "baselines", "corrections", "last_rounds"):
+        assert (getattr(fleet.state.histories, name)[3] == getattr(before.histories, name)[3]).all()
+    assert fleet.run_rounds()[3] > 0.9
+
+
+def test_added_and_replaced_workers_have_weight_only_from_a_reset():
+    fleet = AuditFleet()
+    fleet.run_rounds(5)
+    fleet.state = replace_worker(fleet.state, 7)
+    fleet.worker_count = 44
+    inputs = dataclasses.replace(fleet.create_inputs(), is_reset=np.arange(44) >= 41)
+    assert np.flatnonzero(find_weightless(fleet.state, inputs)).tolist() == [7, 40]
+    assert np.flatnonzero(fleet.weigh_inputs(inputs) == 0).tolist() == [7, 40]
+    assert fleet.run_rounds(resets=[7, 40]).min() > 0.5
+
+
+def test_leader_that_lost_the_state_rejects_no_honest_worker():
+    fleet = AuditFleet()
+    fleet.state = create_state(40, 3)
+    inputs = dataclasses.replace(fleet.create_inputs(round_number=500), is_reset=np.zeros(40, bool))
+    assert fleet.weigh_inputs(inputs).min() > 0.9
+    fleet.run_rounds()
+    assert fleet.audit_worker(0, correction_error=1.0) == Verdict.PASSED
+    fleet.run_rounds(250)
+    assert fleet.audit_worker(1, correction_error=1.0) == Verdict.RESET
+
+
+@pytest.mark.parametrize("scale", [0.0, 1e-30, 1e15])
+def test_identical_updates_of_any_size_get_equal_weights(scale):
+    fleet = AuditFleet()
+    for _ in range(3):
+        inputs = fleet.create_inputs()
+        for name, power in (("sketches", 1), ("squared_norms", 2), ("tensor_sketches", 1)):
+            rows = getattr(inputs.sealed, name)
+            rows[:] = rows[0] * scale**power
+        np.testing.assert_allclose(fleet.weigh_inputs(inputs), 1)
+
+
+def test_invalid_calls_name_the_cause():
+    fleet = AuditFleet(3)
+    fleet.run_rounds(2)
+    with pytest.raises(ValueError, match="round_number 2 is not after the state's round 2"):
+        fleet.run_rounds(round_number=2)
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    with pytest.raises(ValueError, match="none of the 1 contributions to round 3 has weight"):
+        fleet.run_rounds(absent=[1, 2])
+    fleet.worker_count = 2
+    with pytest.raises(ValueError, match="worker_count 2 is below the state's 3"):
+        fleet.run_rounds()
+    with pytest.raises(ValueError, match="secret has 4 bytes"):
+        AuditFleet(secret=b"1234").run_rounds()
