@@ -1,0 +1,64 @@
+"""The audited rule in the simulator, on runs of a second or two."""
+
+import pytest
+
+from benchmarks.audit_attacks import FORGING_ATTACKS, LEGAL_ATTACKS
+from benchmarks.audit_suites import SUITES
+from benchmarks.audits import format_rows, get_reference, run_once
+
+RUN = {"task": "mlp", "worker_count": 20, "round_count": 50, "local_steps": 10, "seed": 0, "auditor_fraction": 0.1}
+
+
+def test_crashes_and_lost_audits_convict_nobody_and_fail_no_correction():
+    result = run_once(RUN | {"task": "cnn", "crash_probability": 0.02, "lost_audit_probability": 0.2})
+    assert result["honest_verdicts"].keys() <= {"passed", "none", "suspended", "retired"}
+    assert result["honest_verdicts"]["suspended"] > 0
+    assert 0 < result["max_correction_error"] < 1
+
+
+def test_workers_keep_every_state_that_is_picked_and_auditors_stay_within_their_capacity():
+    result = run_once(RUN | {"lost_audit_probability": 0.0})
+    assert result["honest_verdicts"].keys() == {"passed"}
+    assert 60 < result["replay_count"] + result["audit_count"] / 4 <= 2 * (50 + 2)
+
+
+@pytest.mark.parametrize("attack", [*FORGING_ATTACKS, "label-flip", "scaled-split-shift"])
+def test_forging_attackers_are_removed_and_honest_workers_are_not(attack):
+    result = run_once(RUN | {"attack": attack, "strength": 2.0, "start_progress": 0.2})
+    # Round r is revealed after r + 1, and its replay and the repetition take 1.75 rounds each.
+    assert len(result["removal_delays"]) == 2
+    assert min(result["removal_delays"]) >= 5
+    assert result["honest_verdicts"].keys() <= {"passed", "none"}
+    assert result["honest_replacement_count"] == 0
+
+
+@pytest.mark.parametrize("attack", [name for name in LEGAL_ATTACKS if not name.startswith("selective")])
+def test_spares_replace_workers_that_no_replay_objects_to(attack):
+    result = run_once(RUN | {"attack": attack, "start_progress": 0.2})
+    assert (result["forgery_count"], len(result["removal_delays"])) == (0, 2)
+
+
+def test_withholding_the_state_only_delays_the_removal():
+    attack = RUN | {"attack": "shift", "strength": 2.0, "start_progress": 0.2, "spare_fraction": 0.0}
+    delays = [run_once(attack | {"withholds_state": value})["removal_delays"] for value in (False, True)]
+    assert list(map(len, delays)) == [2, 2]
+    assert delays[0][0] < delays[1][0]
+
+
+def test_run_from_a_snapshot_equals_the_whole_run(tmp_path, monkeypatch):
+    options = RUN | {"task": "cnn", "round_count": 20, "attack": "strike", "start_progress": 0.7}
+    expected = run_once(options)
+    monkeypatch.setenv("AUDIT_SNAPSHOT_DIRECTORY", str(tmp_path))
+    run_once(RUN | {"task": "cnn", "round_count": 20})
+    result = run_once(options)
+    assert len(result["curve"]) == 3
+    assert (result["loss"], result["removal_delays"]) == (expected["loss"], expected["removal_delays"])
+
+
+def test_table_pairs_each_run_with_its_reference():
+    rows = {label: SUITES["20-workers"][label] | {"round_count": 10} for label in ("no attack", "one strike, from 70%")}
+    runs = [get_reference(rows["no attack"]), *rows.values()]
+    results = [run_once(options | {"seed": 0}) for options in runs]
+    lines = format_rows(rows, results, [0]).splitlines()[2:]
+    expected = [f"{results[index]['accuracy'] - results[index + 1]['accuracy']:.1f}" for index in (0, 1)]
+    assert [line.split(" | ")[3] for line in lines] == expected
