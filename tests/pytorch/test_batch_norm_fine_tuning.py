@@ -250,3 +250,11 @@ def test_buffer_that_is_added_after_the_worker_is_refused(tmp_path):
 
     with pytest.raises(ConfigError, match=r"buffer 'mask' was added after Worker\(\).*persistent=False"):
         train_night(tmp_path, create_backbone(), [IMAGES], forward=forward)
+
+
+def test_negligible_rate_does_not_move_the_buffers_by_the_batches_noise(tmp_path):
+    def forward(model, inputs, worker):
+        return model(inputs[torch.randint(len(inputs), (4,))])
+
+    model, _ = train_night(tmp_path, create_backbone(), [IMAGES], forward=forward)
+    assert_same_function(model, create_backbone(), IMAGES, tolerance=1e-4)

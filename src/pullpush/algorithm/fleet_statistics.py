@@ -181,10 +181,13 @@ class FleetStatistics:
         """Returns the buffers that fit the local model; NaN for a layer that has not trained in this round."""
         return self._convert_to_buffers(self.measurement.end, self.offsets.values, self._compute_batch_weights())
 
-    def finish_round(self, outer_momentum: float) -> Doubles:
-        """Returns the buffers that should fit the next commit; NaN for a layer that has not trained in this round."""
+    def finish_round(self, outer_momentum: float, significance: float = 1.0) -> Doubles:
+        """Returns the buffers that should fit the next commit; NaN for a layer that has not trained in this round.
+
+        A trained layer's buffers follow the part `significance` of the change that was measured.
+        """
         start, end = self.measurement.start, self.measurement.end
-        weights = self._compute_batch_weights()
+        weights = self._compute_batch_weights() * np.where(self._is_untrained, 1, significance)
         # The mean of an off-center layer moves by many deviations a round, which is neither an offset nor a bias.
         changes = np.nan_to_num((end[0] - self.predictor.previous_end[0]) * np.exp(-self.committed[1]))
         gains = ~self._is_sparse / (1 + self._find_off_center() * self.channels.average_by_layer(changes**2))

@@ -134,8 +134,8 @@ class FleetBatchNorm:
         is_called = np.isfinite(self.layers.read_layer_values("call_index"))
         return [layer for layer, flag in zip(self.layers.modules, is_called, strict=True) if flag]
 
-    def finish_round(self, step_count: int) -> BatchNormReport:
-        """Sets the buffers to this worker's contribution."""
+    def finish_round(self, step_count: int, significance: float = 1.0) -> BatchNormReport:
+        """Sets the buffers to this worker's contribution. `significance` is that of `ParameterChange`."""
         progress, layers, statistics = self._progress, self.layers, self.statistics
         if progress.phase == "calibrating":  # It goes on in the next round.
             return BatchNormReport()
@@ -150,7 +150,7 @@ class FleetBatchNorm:
             self._detector.finish_round(
                 progress.round.number, self._list_biases(), layers.read_layer_values("sample_count")
             )
-            buffers = np.where(is_called, statistics.finish_round(progress.round.outer_momentum), np.nan)
+            buffers = np.where(is_called, statistics.finish_round(progress.round.outer_momentum, significance), np.nan)
             self._widen_window()
         is_undecided = progress.round.batch_norm.has_centered_inputs is None
         vote = statistics.mean_limits.has_centered_inputs if is_undecided else None

@@ -18,6 +18,7 @@ from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_calls import check_redirectable, is_batch_norm
 from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.gradient_clip import GradientClip
+from pullpush.worker.torch.parameter_change import ParameterChange
 from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_UNMEASURED_ROUND_COUNT = 3
@@ -48,6 +49,7 @@ class BatchNormControl:
         self._bypass_detector: BypassDetector | None = None
         self._call_round_counts = np.zeros(len(self._fleet.catalog.layers) if self._fleet else 0, np.int64)
         self._callers = b""
+        self._parameter_change: ParameterChange
 
     @property
     def may_undo_steps(self) -> bool:
@@ -60,6 +62,7 @@ class BatchNormControl:
             self._check_callers(self._fleet, current)
             self._fleet.statistics.rate_factor.raise_peak_rates(peak_learning_rates)
             self._fleet.begin_round(current, self._get_learning_rates())
+            self._parameter_change = ParameterChange(self._model)
             self._clip.take_clipped_count()
         if self._config.algorithm.batch_norm == "fleet":
             self._bypass_detector = BypassDetector(self._model)
@@ -97,7 +100,7 @@ class BatchNormControl:
         """Sets the buffers to this worker's contribution. Returns its report, and the number of clipped steps."""
         if not self._fleet:
             return None, 0
-        report = self._fleet.finish_round(step_count)
+        report = self._fleet.finish_round(step_count, self._parameter_change.measure_significance())
         self._callers = report.callers
         return report, self._clip.take_clipped_count()
 
