@@ -17,6 +17,8 @@ Comparing the last evaluation with the best one is the easy part. Each row is a 
 | The run is also overdue or degraded, and the pipeline accepts codes 7 and 8. | Code 9 takes precedence. An overdue run exports the first evaluated round after its deadline, so the verdict is always on the exported model. |
 | The pipeline looks for `model.safetensors`, and ignores the exit code. | A rejected model has another name, and an earlier export of the run is removed. |
 | The pipeline calls `export`, not `wait`. | `export` without `--round` applies the gate to a finished run. |
+| Found by a tester: the baseline is changed after its measurement. | An evaluation names its baseline, and another name makes the verdict incomplete. A hash would revoke every verdict once the promoted model replaces the file. |
+| Found by a tester: a copy of an archive has lost `evaluations.jsonl`. | `archive.json` has the number of evaluations, and `verify` and `export` check it. |
 
 ## Changes from the first, unreleased version
 

@@ -11,7 +11,8 @@
 | Check for `://` | A `Path` has already collapsed the two slashes, so `client.archive(Path(url))` would pass. |
 | Check where files are written | Paths are absolute by then, and look like any directory with a colon. The lock file or the model would already exist. |
 | Refuse every colon | Directories named after a time, such as `2030-01-31T06:00`, are common. |
-| One parser at every entry, which refuses `scheme:/` at the start and `://` anywhere | Chosen. |
+| One parser at every entry, which refuses `scheme:/` at the start and `://` anywhere | The first version. A tester's `s3:bucket/key`, as rclone writes it, was still a local directory. |
+| The same for `scheme:` before anything but a digit | Chosen. `night-06:00` stays a path. |
 
 A directory that an earlier release wrote under `s3:` opens as `./s3:/models/night`. `Path` drops the leading `./`, so the parser returns such a path as an absolute one, which passes a second check.
 The error names only the scheme, since a URL can hold a password.

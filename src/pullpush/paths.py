@@ -7,18 +7,19 @@ from pathlib import Path
 
 from pullpush.errors import ConfigError
 
-# `Path` turns `s3://bucket` into `s3:/bucket`, so one slash counts. fsspec chains protocols with `::`.
-_URL_PATTERN = re.compile(r"\s*(\w+::)*[a-z][a-z0-9+._-]*:/|.*://", re.IGNORECASE | re.DOTALL)
+# `Path` turns `s3://bucket` into `s3:/bucket`, and rclone and scp take `remote:bucket`, so no slash is needed. A digit
+# after the colon is left to names with a time of day.
+_URL_PATTERN = re.compile(r"\s*[a-z][\w+.@-]*:(?!\d)|.*://", re.IGNORECASE | re.DOTALL)
 
 
 def find_url_problem(text: str) -> str | None:
     """Returns why `text` cannot be a path, if it is a URL. The result omits the URL, which may hold a password."""
     if not _URL_PATTERN.match(text):
         return None
-    scheme = text.partition(":/")[0].strip()
+    scheme = text.partition(":")[0].strip()
     return (
-        f"{scheme}://... is a URL, and only local paths are supported; use a local path and copy the files with "
-        f"another tool, or write ./{scheme}:/... for a local directory of that name"
+        f"{scheme}:... is a URL, and only local paths are supported; use a local path and copy the files with "
+        f"another tool, or write ./{scheme}:... for a local path of that name"
     )
 
 

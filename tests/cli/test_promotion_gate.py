@@ -94,6 +94,10 @@ def test_wait_on_another_machine_waits_for_the_final_evaluation_and_rejects_a_re
     for name, round_number in [("rejected", 3), ("best", summary["gate"]["best_round"])]:
         run_command("export", tmp_path / "archive", "--round", round_number, "-o", tmp_path / name)
         assert (tmp_path / name).read_bytes() == (operator / f"{name}.safetensors").read_bytes()
+    (tmp_path / "archive" / "evaluations.jsonl").unlink()
+    for arguments in [["verify"], ["export", "-o", tmp_path / "model.safetensors"]]:
+        with pytest.raises(pullpush.IntegrityError, match=r"evaluations\.jsonl is missing"):
+            run_command(*arguments, tmp_path / "archive")
 
 
 def test_model_is_withheld_until_a_required_evaluator_has_run(cluster, operator):
@@ -154,6 +158,9 @@ def test_run_waits_for_its_own_evaluator(tmp_path, factor, script, expected_stat
     assert ("model" in list_models(tmp_path)) == (expected_state == "passed")
     document = Config.load(tmp_path / "cluster.toml").document
     assert (document.gate.min_accuracy, document.run.pause_seconds) == (0.5, 9)
+    if expected_state == "incomplete":
+        run_pullpush("wait", tmp_path, "--evaluator", shlex.join([sys.executable, "-c", EVALUATOR]))
+        assert list_models(tmp_path) == {"model"}
 
 
 @pytest.mark.parametrize(
@@ -171,3 +178,20 @@ def test_invalid_gate_table_is_refused(tmp_path, line, message):
     (tmp_path / "cluster.toml").write_text(f"{source.read_text()}\n[gate]\n{line}\n")
     with pytest.raises(pullpush.ConfigError, match=message):
         Config.load(tmp_path / "cluster.toml")
+
+
+def test_archive_with_an_invalid_cluster_file_is_exported_unless_that_may_set_the_gate(tmp_path):
+    archive = shutil.copytree(Path(__file__).parents[1] / "inspection" / "stored_run", tmp_path / "archive")
+    (archive / "cluster.toml").write_text("[run")
+    assert read_json("export", archive, "-o", tmp_path / "model.safetensors")["is_final"]
+    (archive / "cluster.toml").write_text("[gate")
+    with pytest.raises(pullpush.ConfigError, match="not valid TOML"):
+        run_command("export", archive, "-o", tmp_path / "model.safetensors")
+
+
+def test_baseline_model_with_other_shapes_is_refused_before_the_training(tmp_path):
+    pullpush.save_model(tmp_path / "baseline", {"weight": np.eye(3, dtype=np.float32)})
+    options = ["--workers", 1, "--no-etcd", "--output-directory", tmp_path / "run"]
+    options += ["--baseline-model", tmp_path / "baseline"]
+    result = run_pullpush("run", *options, "--", sys.executable, "-c", WORKER, 2, expected_code=2)
+    assert "[3, 3] where the model has" in result.stderr

@@ -49,11 +49,14 @@ def test_each_path_parameter_of_each_command_refuses_a_url(command_name, name):
 
 def test_archive_to_a_url_exits_with_2_and_does_not_print_its_password():
     result = run_pullpush("archive", STORED_RUN, "sftp://user:secret@host/night", expected_code=2)
-    assert "sftp://... is a URL" in result.stderr and "secret" not in result.stderr
+    assert "sftp:... is a URL" in result.stderr and "secret" not in result.stderr
     assert not os.listdir()
 
 
-@pytest.mark.parametrize("url", [URL, Path(URL), "GS://a/b", "file:///tmp/a", "cache::s3://a", " s3://a", "out/s3://a"])
+@pytest.mark.parametrize(
+    "url",
+    [URL, Path(URL), "GS://a/b", "file:///tmp/a", "cache::s3://a", " s3://a", "s3:a/b", "me@host:a", "out/s3://a"],
+)
 def test_each_path_argument_of_the_api_refuses_a_url(url):
     tensors = {"weight": np.zeros(4, np.float32)}
     with pullpush.Client(STORED_RUN) as client:
@@ -73,14 +76,14 @@ def test_each_path_argument_of_the_api_refuses_a_url(url):
 
 @pytest.mark.parametrize("key", ["data_directory", "credentials_directory", "initial_model"])
 def test_each_path_of_the_cluster_file_refuses_a_url(tmp_path, key):
-    with pytest.raises(pullpush.ConfigError, match=f"run.{key}: s3://... is a URL"):
+    with pytest.raises(pullpush.ConfigError, match=f"run.{key}: s3:... is a URL"):
         LocalCluster.create(tmp_path / "run", RunSettings(rounds=1, **{key: URL}), worker_count=1)
     assert not list(tmp_path.rglob("s3:"))
 
 
 def test_directory_that_an_earlier_release_wrote_for_a_url_opens_by_its_local_path():
     shutil.copytree(STORED_RUN, URL)
-    with pytest.raises(pullpush.ConfigError, match=r"write \./s3:/"):
+    with pytest.raises(pullpush.ConfigError, match=r"write \./s3:"):
         run_command("verify", URL)
     assert read_json("archive", "./s3:/models/night", "./s3:/copy")["is_final"]
 

@@ -58,10 +58,12 @@ def test_min_accuracy_replaces_the_default_floor():
 
 
 def test_model_is_compared_with_the_baseline_which_must_be_measured():
-    verdict = judge(create_series([0.1, 0.8], baseline_accuracy=0.9))
+    series = create_series([0.1, 0.8], baseline_model="old", baseline_accuracy=0.9)
+    verdict = judge(series, baseline_model="old")
     assert (verdict.state, verdict.best_round) == ("rejected", None)
-    assert judge(create_series([0.1, 0.89], baseline_accuracy=0.9)).state == "passed"
-    assert judge(create_series([0.1, 0.8]), baseline_model="yesterday.safetensors").state == "incomplete"
+    assert judge(series, baseline_model="old", margin=0.1).state == judge(series).state == "passed"
+    assert judge(series, baseline_model="new", margin=0.1).state == "incomplete"
+    assert judge(create_series([0.1, 0.8]), baseline_model="old").state == "incomplete"
 
 
 def test_one_lucky_evaluation_is_no_peak_but_round_0_is():

@@ -32,6 +32,7 @@ from pullpush.protocol.roster import Roster
 from pullpush.revocation_files import record_revocations
 from pullpush.storage.archive import (
     check_archive_end,
+    check_archived_evaluations,
     declare_archive_end,
     is_replica_directory,
     lock_archive,
@@ -183,6 +184,7 @@ class Client:
             )
         if not self.config:
             (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
+            check_archived_evaluations(self._reader.stores[0])
 
     def archive(self, directory: str | PathLike[str]) -> Record:
         """Copies the run to `directory`, or extends and repairs an earlier copy there. Returns the last record."""

@@ -8,7 +8,7 @@ from pullpush.errors import UnavailableError
 from pullpush.files import read_lines
 from pullpush.protocol import routes
 from pullpush.protocol.routes import MessageRoute, Reply, Request
-from pullpush.storage.archive import EVALUATIONS_FILE_NAME
+from pullpush.storage.archive import EVALUATIONS_FILE_NAME, check_archived_evaluations
 
 
 def _call_majority(reader: RunReader, route: MessageRoute[Request, Reply], message: Request) -> list[Reply]:
@@ -43,6 +43,8 @@ def read_evaluation_lines(reader: RunReader) -> list[bytes] | None:
     copies = copies or [read_lines(store.directory / EVALUATIONS_FILE_NAME) for store in reader.stores]
     if reader.config:
         copies.append(read_lines(reader.config.resolve_path(EVALUATIONS_FILE_NAME)))
+    else:
+        check_archived_evaluations(reader.stores[0])
     if all(lines is None for lines in copies):
         return None
     return list(dict.fromkeys(line for lines in copies for line in lines or []))

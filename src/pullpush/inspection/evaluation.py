@@ -17,8 +17,10 @@ class Evaluation(Struct, frozen=True, kw_only=True):
     """None for a class without held-out samples."""
     evaluator_started_at: float | None = None
     """Unix time. It identifies one evaluator, and so one held-out set. Releases up to 0.2.3 stored none."""
+    baseline_model: str | None = None
+    """`gate.baseline_model` when the evaluator started."""
     baseline_accuracy: float | None = None
-    """That of `gate.baseline_model`, as the same evaluator measured it."""
+    """That of `baseline_model`, as the same evaluator measured it."""
 
 
 def decode_evaluations(lines: Iterable[bytes]) -> list[Evaluation]:

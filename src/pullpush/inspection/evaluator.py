@@ -76,6 +76,7 @@ class _Evaluator:
             evaluation = replace(
                 evaluate_record(self._client, record, self._model, self._loader),
                 evaluator_started_at=self._started_at,
+                baseline_model=None if self._baseline_accuracy is None else self._settings.baseline_model,
                 baseline_accuracy=self._baseline_accuracy,
             )
             self._files.append_evaluations([evaluation])

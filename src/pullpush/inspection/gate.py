@@ -61,8 +61,10 @@ def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_n
         noun = "round" if len(missing) == 1 else "rounds"
         return Verdict("incomplete", f"the evaluator has not measured {noun} {', '.join(map(str, missing))}")
     last, evaluations = series[round_number], list(series.values())
-    if settings.baseline_model and last.baseline_accuracy is None:
-        return Verdict("incomplete", "the evaluator has not measured gate.baseline_model, which its cluster file lacks")
+    if settings.baseline_model not in (None, last.baseline_model):
+        return Verdict(
+            "incomplete", f"the evaluator has not measured gate.baseline_model = {settings.baseline_model!r}"
+        )
     summary = f"the accuracy is {last.accuracy:.2%} in round {last.round}"
     peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.accuracy)
     problem = _find_shortfall(last, settings)
@@ -77,7 +79,7 @@ def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_n
 def _find_shortfall(evaluation: Evaluation, settings: GateSettings) -> str | None:
     """Returns why a model is below the baseline or the floor."""
     baseline = evaluation.baseline_accuracy
-    if baseline is not None and _is_worse(evaluation.accuracy, baseline, settings):
+    if settings.baseline_model and baseline is not None and _is_worse(evaluation.accuracy, baseline, settings):
         return f"gate.baseline_model has {baseline:.2%} (gate.margin = {settings.margin:g})"
     if settings.min_accuracy is not None:
         return f"gate.min_accuracy = {settings.min_accuracy:g}" if evaluation.accuracy < settings.min_accuracy else None

@@ -94,10 +94,13 @@ class Gate:
             time.sleep(_POLL_SECONDS)
 
     def check_export(self) -> int | None:
-        """Returns the final round, or None before it. Raises RejectedModelError unless the gate accepts that round."""
-        head, _ = self._client.find_last_committed()
+        """Returns the round for `export`, or None to leave the default to the client.
+
+        Raises RejectedModelError if the run has finished, and the gate does not accept its model.
+        """
+        head, is_head = self._client.find_last_committed()
         if not head.commit.is_final:
-            return None
+            return head.round if is_head and self._client.config else None  # The final round may commit meanwhile.
         verdict = self.read_verdict(head.round)
         if verdict.state == "incomplete" and self._client.config and any(self._client.get_replica_statuses().values()):
             _, verdict = self.wait_for_verdict(head)
@@ -109,5 +112,5 @@ class Gate:
 
 def describe_rejection(verdict: Verdict) -> str:
     """Returns the first part of the error for a verdict that does not accept its model."""
-    remedy = "; run the evaluator to its end, and repeat this command" if verdict.state == "incomplete" else ""
+    remedy = "; run the evaluator to its end, then `wait` or `export`" if verdict.state == "incomplete" else ""
     return f"the promotion gate rejects the model: {verdict.reason}{remedy}"

@@ -1,5 +1,6 @@
 """The files of a run that are not in its replicas: the cluster file and the evaluations."""
 
+import re
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -47,8 +48,9 @@ class RunFiles:
         return Config.load(self.cluster_file).worker_sites if self.cluster_file.exists() else []
 
     def load_gate_settings(self) -> GateSettings:
-        """Returns the `[gate]` table, or its defaults without a cluster file."""
-        return Config.load(self.cluster_file).document.gate if self.cluster_file.exists() else GateSettings()
+        """Returns the `[gate]` table. A file without one is not loaded, since an old archive's may be invalid."""
+        has_table = self.cluster_file.exists() and re.search(rb"\bgate\b", self.cluster_file.read_bytes())
+        return Config.load(self.cluster_file).document.gate if has_table else GateSettings()
 
     def append_evaluations(self, evaluations: list[Evaluation]) -> None:
         """Adds to the evaluations. An empty list creates the file, which puts the promotion gate in force."""

@@ -50,6 +50,8 @@ class ArchiveIndex(Struct, frozen=True, kw_only=True, omit_defaults=True):
     round: int
     model_hash: str
     revoked: tuple[Revocation, ...] = ()
+    evaluation_count: int | None = None
+    """The lines that EVALUATIONS_FILE_NAME has at least; None if the run had no evaluator."""
 
 
 @contextlib.contextmanager
@@ -110,7 +112,7 @@ def write_archive(
     store.create()
     with contextlib.suppress(IntegrityError):
         revoked = {*revoked, *read_archived_revocations(store)}
-    _write_index(store, records[-1], revoked)
+    _write_index(store, records[-1], None if evaluation_lines is None else len(evaluation_lines), revoked)
     last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, records[0])
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
@@ -157,6 +159,17 @@ def check_descent_from_index(store: Store, round_number: int) -> None:
             ) from None
 
 
+def check_archived_evaluations(store: Store) -> None:
+    """Raises IntegrityError if evaluations are missing, without which the promotion gate would pass any model."""
+    if (index := _read_index(store)) and index.evaluation_count is not None:
+        lines = read_lines(store.directory / EVALUATIONS_FILE_NAME)
+        if lines is None or len(lines) < index.evaluation_count:
+            raise IntegrityError(
+                f"the archive {store.directory} is incomplete: {EVALUATIONS_FILE_NAME} is missing, or has fewer than "
+                f"{index.evaluation_count} lines; {_REMEDY}"
+            )
+
+
 def is_replica_directory(store: Store) -> bool:
     """Returns whether `store` has a rule's state, which only a replica writes."""
     return any(store.rounds_directory.glob("*.filter"))
@@ -178,16 +191,23 @@ def check_archive_end(store: Store, last_record: Record) -> None:
 def declare_archive_end(store: Store, last_record: Record) -> None:
     """Writes the index if `check_archive_end` needs one. Call it once every round is verified."""
     if _lacks_end(store, last_record):
-        _write_index(store, last_record, last_record.get_revocations())
+        _write_index(store, last_record, None, last_record.get_revocations())
 
 
 def _lacks_end(store: Store, last_record: Record) -> bool:
     return not (last_record.commit.is_final or _read_index(store) or is_replica_directory(store))
 
 
-def _write_index(store: Store, last_record: Record, revoked: Collection[Revocation]) -> None:
+def _write_index(
+    store: Store, last_record: Record, evaluation_count: int | None, revoked: Collection[Revocation]
+) -> None:
     commit = last_record.commit
-    index = ArchiveIndex(round=commit.round, model_hash=commit.model_hash, revoked=sort_revocations(revoked))
+    index = ArchiveIndex(
+        round=commit.round,
+        model_hash=commit.model_hash,
+        revoked=sort_revocations(revoked),
+        evaluation_count=evaluation_count,
+    )
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
 
 
