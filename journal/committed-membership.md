@@ -82,6 +82,18 @@ every list that it has heard of, so that workers take it.
 | `init` merges two operators' edits | See 7. |
 | Workers poll for the servers | Each poll is a TLS handshake, and all workers would make them during a failover. The list goes over the subscription, from standbys too. |
 
+## Results
+
+Measured on one machine, once each, with a network namespace per host, three server hosts and rounds of 1.1 s.
+
+| Case | Result |
+|---|---|
+| Three server hosts replaced one after another; no worker host gets a bundle | 0.99, 1.03 and 1.03 of the throughput before. The workers had stopped after the third. |
+| Five hosts preempted and replaced, then a site lost | The longest round took 4.1 s. |
+| Two hosts preempted at once, and replaced at new addresses | It waits. `resume` took 3 s, and the next commit 3.8 s more. |
+
+A new leader makes two passes for its promise, one more read and two passes for the write-back. Their effect on the failover time was not measured by itself.
+
 ## What it cannot do
 
 - **Two of three hosts, lost at once and replaced at new addresses, need `resume`.** For the survivor that is [LOSS-63](loss-63-majority-moved-at-once.md): it may have been cut off while the other two committed, and their disks may be intact. Its own etcd member may lag
@@ -109,3 +121,4 @@ One case is not carried over: a run that is upgraded while it waits after a retu
 - "A final head needs no proof after a move." `resume` can give up a final round, and an existing test showed the difference.
 - "Only a leader needs to refuse a move of a majority." With the replicas up and no leader, a typing error would have taken their majority away, so `init` checks that too.
 - An etcd member chose its client certificate from the learned list, in which a replaced host has no server.
+- A worker of a local run took a stored list for newer than its cluster file, whose ports `run` had changed. The operator's own file has no revisions, so workers beside it read the versions too.

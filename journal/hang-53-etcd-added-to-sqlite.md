@@ -12,3 +12,5 @@ one led on etcd. `status` said that the run was paused, and the added replicas r
 **Cost.** The run pauses until the new hosts are up, which took 3 s once they had started.
 
 **Test.** `test_servers_on_sqlite_restart_on_etcd_once_the_cluster_file_has_it`.
+
+**Since 0.3.0** that edit is refused; see [committed-membership.md](committed-membership.md). The test is `test_init_refuses_to_add_etcd_to_a_run_that_started_without_it`.

@@ -14,3 +14,5 @@ such a peer is ahead of it. d does not know the address of a, so a learns this f
 **Cost.** A replica that restarts while no majority is ready waits 3 s, even if one peer is ready. A start of all hosts ends 3 s after the last one has read its disk.
 
 **Test.** `test_old_disks_and_the_replaced_host_wait_for_the_replacement_that_holds_later_rounds`.
+
+**Since 0.3.0** the old hosts learn the replacement's address from its introduction and go on with it, with no new bundle; see [committed-membership.md](committed-membership.md).

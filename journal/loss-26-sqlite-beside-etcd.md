@@ -17,3 +17,5 @@ neither campaigns nor recovers. Both name the cause. The replica still copies it
 of the other hosts' replicas before it removes etcd.
 
 **Test.** tests/cli/test_sqlite_beside_etcd.py.
+
+**Since 0.3.0** round 0 fixes the commit log, so only a stored run can have such a bundle; see [committed-membership.md](committed-membership.md).

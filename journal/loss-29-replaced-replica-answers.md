@@ -12,3 +12,5 @@ reports the address with which it started, since an edit can move its entry whil
 **Cost.** A process with an outdated cluster file counts one replica fewer until it gets the newest bundle, and `status` says so.
 
 **Test.** tests/server/test_replaced_replica.py.
+
+**Since 0.3.0** each entry has a revision, and the highest one decides, with no vote; see [committed-membership.md](committed-membership.md).

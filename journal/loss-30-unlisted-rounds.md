@@ -28,3 +28,5 @@ Empty replicas wait until a server on one host of each entry has answered, or fo
 unless its credentials and bundles are deleted first. Refusing the edit in `init` instead would also have refused to move a run with its data.
 
 **Test.** tests/cli/test_unlisted_rounds.py.
+
+**Since 0.3.0** `/stored-replicas` and the former-host files are gone. A count of each replica's moves covers this bug and LOSS-32 to 34 and 60 to 63; see [committed-membership.md](committed-membership.md).

@@ -16,3 +16,5 @@ One ready replica no longer ends that wait, since it may have been cut off.
 **Limit.** Moving two hosts without their directories while the third has lost its disk and bundle looks like a new run. It gives up every copy of a round, which the threat model excludes.
 
 **Test.** `test_edit_that_moves_two_of_three_replicas_*` and `test_replacement_without_a_proof_*` in `tests/cli/test_former_hosts.py`.
+
+**Since 0.3.0** a replacement may copy rounds before its proof, since its directory stores the move at which it was last ready; see [committed-membership.md](committed-membership.md).

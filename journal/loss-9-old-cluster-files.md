@@ -25,3 +25,5 @@ this record back together with the file, and an empty disk has seen no change at
 the unedited bundle over such an edit is the same event as taking it back by hand. An edit is protected once a round has committed with it.
 
 **Tests.** tests/faults/test_file_versions.py and tests/server/test_file_revisions.py.
+
+**Since 0.3.0** files do not vote, and each version of the operator's file applies at most once; see [committed-membership.md](committed-membership.md). The tests are in the same files.

@@ -47,3 +47,5 @@ etcd members founded a second cluster.
 
 The reverse of a truncated file is a majority of truncated files at round 0: a site was never admitted, and `wait` exited with 0. Round 0 now
 needs all replicas to agree, and workers of the reader's file that the run never admitted are a shortfall.
+
+Release 0.3.0 replaced the votes of cluster files and of addresses; see [committed-membership.md](committed-membership.md). The joint consensus of the replicas stays.

@@ -3,8 +3,10 @@
 import contextlib
 import shutil
 import signal
+import socket
 import threading
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,16 +14,26 @@ from msgspec.structs import replace
 from harness.clusters import start_array_cluster
 from pullpush import ArrayWorker, Client, ConfigError
 from pullpush.client.membership import swap_membership
-from pullpush.config import Config, RunSettings
+from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import RefusedError
+from pullpush.launcher.local.local_cluster import LocalCluster
+from pullpush.launcher.local.ports import PortReservations
 from pullpush.protocol import routes
 from pullpush.protocol.membership import AcceptedMembership, Ballot
 from pullpush.protocol.messages import CommitRequest, MembershipChange
 from pullpush.server.replica.membership_register import MembershipRegister
+from pullpush.transport.known_servers import KnownServers
 from tests.cli.commands import run_pullpush, wait_until
 from tests.cli.test_etcd_identity import call_server, kill_roles
-from tests.cli.test_etcd_member import TENSORS, remove_disk, start_all_except
-from tests.cli.test_former_hosts import create_deployment, get_bundle, rename_hosts
+from tests.cli.test_etcd_member import TENSORS, commit_round, remove_disk, start_all_except
+from tests.cli.test_former_hosts import (
+    commit_on_every_replica,
+    create_deployment,
+    edit_servers,
+    get_bundle,
+    rename_hosts,
+)
+from tests.cli.test_missing_data_directory import start_server
 from tests.cli.test_unlisted_rounds import start_bundle
 
 
@@ -49,7 +61,11 @@ def edit_run(path, **settings):
 
 
 def read_files(directory):
-    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file() and "data" not in path.parts}
+    return {
+        path: path.read_bytes()
+        for path in directory.rglob("*")
+        if path.is_file() and "data" not in path.parts and path.suffix != ".servers"
+    }
 
 
 def test_swap_from_an_outdated_version_or_with_an_invalid_quorum_changes_nothing(client):
@@ -199,3 +215,56 @@ def test_worker_and_reader_follow_the_replacement_of_every_server_host(tmp_path,
         with ArrayWorker(TENSORS, worker_file, index=0) as worker, Client(reader_file, timeout_seconds=180) as reader:
             assert train_round(worker) == 5
             assert len(list(reader.verify())) == 6
+
+
+def test_run_that_started_with_etcd_grows_from_one_host_to_three(tmp_path):
+    def add_host(number, roles):
+        """Also gives the host the replica with the same index as its new servers."""
+        host, index = f"127.0.0.{number}", number - 2
+        document = Config.load(path).document
+        servers = [replace(spec, host=host) if spec.name == f"replica-{index}" else spec for spec in document.servers]
+        for role in roles:
+            address = {"port": ports.allocate_port(), "peer_port": ports.allocate_port() if role == "etcd" else None}
+            servers.append(ServerSpec(name=f"{role}-{index}", role=role, site="a", host=host, **address))
+        replace(document, servers=tuple(servers)).save(path)
+        run_pullpush("init", path)
+        host_stack = stack.enter_context(contextlib.ExitStack())
+        host_stack.enter_context(start_bundle(shutil.copytree(get_bundle(path, number), tmp_path / f"host-{number}")))
+        run_pullpush("check", path, "--wait-seconds", 180)
+        return host_stack
+
+    with create_deployment(tmp_path, "127.0.0.2") as path, contextlib.ExitStack() as stack:
+        ports = stack.enter_context(contextlib.closing(PortReservations()))
+        client = stack.enter_context(Client(path, timeout_seconds=180))
+        first_host = add_host(2, ["etcd"])
+        head = commit_on_every_replica(path, client)
+        for number in (3, 4):
+            add_host(number, ["aggregator", "coordinator", "etcd"])
+        first_host.close()
+        assert commit_round(SimpleNamespace(config=Config.load(path))) == 2
+        assert list(client.verify())[1] == head
+
+
+def test_run_with_new_credentials_takes_the_addresses_and_the_edits_of_its_file(cluster, client, tmp_path):
+    """As for a batch job whose keys were on a node of its first allocation."""
+    cluster.stop()
+    shutil.rmtree(tmp_path / "credentials")
+    edit_run(cluster.config.path, quorum=2)
+    edit_servers(cluster.config.path, lambda spec: replace(spec, host="127.0.0.2"))
+    with start_server(cluster.config.path), Client(cluster.config.path, timeout_seconds=180) as new_client:
+        membership = new_client.get_membership()
+    assert ({spec.host for spec in membership.servers}, membership.quorum) == ({"127.0.0.2"}, 2)
+
+
+def test_worker_of_a_local_run_follows_ports_that_changed_while_it_was_stopped(tmp_path):
+    with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9)) as cluster:
+        commit_round(cluster)
+        server_list = call_server(cluster, "coordinator-0", routes.SERVERS)
+        KnownServers(cluster.config, "worker").learn_list(replace(server_list, finish_by=datetime.now(UTC)))
+    with (
+        socket.create_server(cluster.config.servers["coordinator-0"].address[:2]),
+        LocalCluster.resume(cluster.config) as resumed,
+    ):
+        assert resumed.config.servers != cluster.config.servers
+        resumed.start()
+        assert commit_round(resumed) == 2

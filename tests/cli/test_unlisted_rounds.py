@@ -91,20 +91,6 @@ def test_init_refuses_an_edit_that_keeps_no_replica(tmp_path):
         ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)
 
 
-@pytest.mark.parametrize("kept_role", ["aggregator", "etcd", "coordinator", "replica"])
-def test_init_refuses_a_growth_after_which_no_replica_would_wait_for_the_first_host(tmp_path, kept_role):
-    with LocalCluster.create(tmp_path, RunSettings(rounds=9), worker_count=1, use_etcd=True) as cluster:
-        servers = cluster.config.document.servers
-    (tmp_path / "bundles/first").mkdir(parents=True)
-    first_document = replace(cluster.config.document, servers=tuple(spec for spec in servers if spec.role != "etcd"))
-    first_document.save(tmp_path / "bundles/first/cluster.toml")
-    servers = tuple(spec if spec.role == kept_role else replace(spec, host=SPARE_HOST) for spec in servers)
-    save_variant(cluster, "cluster.toml", servers=servers)
-    is_refused = kept_role in ("aggregator", "etcd")
-    with pytest.raises(ConfigError, match="no replica or coordinator") if is_refused else contextlib.nullcontext():
-        ClusterPlan(*[None] * 10).write_or_load(cluster.config.path)
-
-
 @pytest.mark.parametrize("kept_names", [("aggregator-0",), ("etcd-2",)])
 def test_first_bundles_of_a_moved_local_run_wait_for_its_rounds(tmp_path, kept_names):
     with start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9), use_etcd=True) as cluster:

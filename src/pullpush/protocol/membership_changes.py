@@ -177,12 +177,17 @@ def plan_replica_change(
     return replace(membership, replicas=tuple(sorted(voters)) if problem else listed, leaving_replicas=leaving), problem
 
 
-def apply_moves(membership: Membership, server_list: ServerList, config: Config) -> Membership:
-    """Returns `membership` with the addresses of `config`, whose servers are those of `server_list`."""
-    is_other_authority = membership.authority != server_list.authority
+def apply_moves(membership: Membership, authority: str, config: Config, versions: Sequence[FileVersion]) -> Membership:
+    """Returns `membership` with the newer addresses of `config`, which has the servers that this process has learned.
+
+    Under another `authority` it takes all of them. If the operator's versions are new too, they start afresh.
+    """
+    is_other_authority = membership.authority != authority
 
     def select_entry(spec: ServerSpec) -> ServerSpec:
         known = remove_listen_address(config.servers.get(spec.name, spec))
         return known if is_other_authority or known.revision > spec.revision else spec
 
-    return replace(membership, servers=tuple(map(select_entry, membership.servers)), authority=server_list.authority)
+    if is_other_authority and not any(version.id in membership.file_ids for version in versions):
+        membership = replace(membership, file_ids=())
+    return replace(membership, servers=tuple(map(select_entry, membership.servers)), authority=authority)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from datetime import datetime
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -46,11 +47,16 @@ class ServerList(Struct, frozen=True, kw_only=True, omit_defaults=True):
         moves = {spec.name: spec for spec in entries if spec.revision}
         return replace(self, moves=tuple(moves[name] for name in sorted(moves)))
 
+    def get_rank(self) -> tuple[tuple[int, int], bytes]:
+        """Orders the lists. The content decides if replicas with old disks have given a position a second time."""
+        return self.position, msgspec.json.encode(replace(self, moves=()))
+
     def merge_list(self, other: "ServerList") -> "ServerList":
-        """Returns the list with the higher `position`, and the moves of both."""
+        """Returns the list with the higher rank, and the moves of both."""
         if other == self or other.authority != self.authority:
             return self
-        return other.add_moves(self.moves) if other.position > self.position else self.add_moves(other.moves)
+        newest = max(self, other, key=ServerList.get_rank)
+        return newest.add_moves((*self.moves, *other.moves))
 
     def resolve_entry(self, spec: ServerSpec) -> ServerSpec:
         """Returns the newest entry with the name of `spec`. Of equal revisions, the committed one counts."""

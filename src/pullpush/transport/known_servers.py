@@ -13,6 +13,8 @@ from pullpush.errors import ConfigError, IntegrityError
 from pullpush.file_versions import FileVersion, read_file_versions, remove_counters
 from pullpush.files import compute_hash, create_directory, read_checked, write_checked
 from pullpush.host_state import list_host_state_directories
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.membership_changes import apply_moves
 from pullpush.protocol.server_list import ServerList
 from pullpush.transport.credentials import AUTHORITY
 
@@ -34,7 +36,7 @@ class KnownServers:
 
     def __init__(self, file_config: Config, role: str) -> None:
         self._role = role
-        self.server_list = ServerList(authority=_read_authority(file_config))
+        self.server_list = ServerList(authority=read_authority(file_config))
         self.changed = Signal()
         self.file_config = self.config = file_config
         self.versions: list[FileVersion] = []
@@ -46,14 +48,20 @@ class KnownServers:
         """Whether this host has a version of the cluster file that the run is not known to have applied."""
         return bool(self.versions) and self.versions[-1].id not in self.server_list.file_ids
 
+    def apply_moves(self, membership: Membership) -> Membership:
+        """Returns `membership` with the addresses that this process knows."""
+        return apply_moves(membership, self.server_list.authority, self.config, self.versions)
+
     def reload_files(self, file_config: Config) -> None:
         """Adopts `file_config`, and what `pullpush init` or another process of this host has written meanwhile."""
         self.file_config = file_config
-        with contextlib.suppress(ConfigError):  # `init` reports the damage, and the servers have the committed list.
-            self.versions = read_file_versions(file_config) if self._role != "worker" else []
-        server_list = self.server_list.add_moves(file_config.servers.values())
-        if self.versions:
-            server_list = server_list.add_moves(self.versions[-1].document.servers)
+        with contextlib.suppress(
+            ConfigError, OSError
+        ):  # `init` reports the damage, and the servers have the committed list.
+            self.versions = read_file_versions(file_config)
+        # The operator's own file has no counters, and a worker's bundle has no versions.
+        document = self.versions[-1].document if self.versions else file_config.document
+        server_list = self.server_list.add_moves(document.servers)
         for path in self._list_paths():
             with contextlib.suppress(IntegrityError):
                 self._stored_list = msgspec.json.decode(read_checked(path).data, type=ServerList)
@@ -103,7 +111,8 @@ class KnownServers:
         return directory / name, list_host_state_directories(config)[1] / name
 
 
-def _read_authority(config: Config) -> str:
+def read_authority(config: Config) -> str:
+    """Returns the `ServerList.authority` of these credentials."""
     with contextlib.suppress(OSError):  # A process without credentials reaches no server.
         return compute_hash((config.credentials_directory / f"{AUTHORITY}.pem").read_bytes())[:16]
     return ""

@@ -229,20 +229,13 @@ def _check_replica_is_kept(config: Config) -> None:
     """Raises ConfigError if an edit since the last `init` leaves no replica that would find the run's rounds."""
     if not (config.resolve_path(BUNDLES_DIRECTORY_NAME).exists() and (versions := read_file_versions(config))):
         return
-    previous = Config(versions[-1].document, config.path)
-    names = [replica.name for replica in previous.get_servers("replica")]
-    first_host = previous.servers[names[0]].host
-    kept_roles = {server.role for server in config.servers.values() if server.host == first_host}
+    names = [spec.name for spec in versions[-1].document.servers if spec.role == "replica"]
     if config.servers.keys().isdisjoint(names):
-        problem = f"lists none of the replicas {', '.join(names)}, which hold the run's rounds"
-    elif previous.is_single_host and kept_roles and kept_roles.isdisjoint({"replica", "coordinator"}):
-        problem = f"lists no replica or coordinator on {first_host}, which holds the run's rounds"
-    else:
-        return
-    raise ConfigError(
-        f"{config.path} {problem}; add the new replicas first, and remove the old ones in later edits. If no round "
-        f"is stored on them, delete {config.resolve_path(BUNDLES_DIRECTORY_NAME)} and run `init` again"
-    )
+        raise ConfigError(
+            f"{config.path} lists none of the replicas {', '.join(names)}, which hold the run's rounds; add the new "
+            f"replicas first, and remove the old ones in later edits. If the run has not started, delete "
+            f"{config.credentials_directory} and {config.resolve_path(BUNDLES_DIRECTORY_NAME)}, and run `init` again"
+        )
 
 
 def _check_outputs_are_absent(config: Config) -> None:

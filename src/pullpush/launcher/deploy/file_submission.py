@@ -40,7 +40,7 @@ from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSourc
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import OPERATOR
-from pullpush.transport.known_servers import is_operator_directory
+from pullpush.transport.known_servers import is_operator_directory, read_authority
 
 _SUBMITTED_FILE_NAME = "versions.submitted"
 """The versions that a leader may have applied, until `init` knows the outcome. No server reads it."""
@@ -143,7 +143,7 @@ def _check_versions(
     ready_names: Collection[str] = (),
 ) -> None:
     """Refuses what a leader would refuse, as far as the newest known membership shows that."""
-    if not (head and membership and membership.servers):
+    if not (head and membership and membership.servers and membership.authority == read_authority(config)):
         return
     try:
         changed = plan_file_change(membership, versions, config)

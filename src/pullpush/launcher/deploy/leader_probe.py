@@ -18,6 +18,7 @@ from pullpush.protocol.records import Commit
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
+from pullpush.transport.known_servers import load_known_config
 
 OVERDUE_INTERVAL_SECONDS = 300.0
 _RECONNECT_SECONDS = 0.5
@@ -155,7 +156,7 @@ class OverdueMonitor:
         if is_final or not self._begin_check():
             return
         with contextlib.suppress(ConfigError, _RevokedError):
-            finish_by = Config.load(self._cluster_file).run.finish_by
+            finish_by = load_known_config(self._cluster_file, "worker").run.finish_by
             if finish_by is None or datetime.now(UTC) < finish_by:
                 self._has_previous_head = False
                 return

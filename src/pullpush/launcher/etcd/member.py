@@ -59,7 +59,7 @@ from pullpush.logs import log_event
 from pullpush.protocol.server_list import check_address
 from pullpush.storage.data_origin import check_run_id
 from pullpush.transport.credentials import Identity
-from pullpush.transport.known_servers import load_known_config
+from pullpush.transport.known_servers import KnownServers, load_known_config
 from pullpush.transport.sockets import create_listener
 
 MIN_FREE_BYTES = 256 * 2**20
@@ -69,6 +69,7 @@ _LEARNER_TIMEOUT_SECONDS = 30.0
 
 def request_reset(config: Config, name: str) -> None:
     """Makes a member of this host start a new cluster, which the others then join. Refuses if etcd has a quorum."""
+    config = KnownServers(config, "etcd").config
     if member := EtcdGateway(config, Identity("etcd", name)).find_quorum_member(config.get_servers("etcd")):
         raise ConfigError(
             f"etcd has a quorum ({member.name} answers), so members that lost a disk rejoin by themselves"

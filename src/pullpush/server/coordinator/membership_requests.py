@@ -22,7 +22,6 @@ from pullpush.file_versions import (
 from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import (
-    apply_moves,
     check_change,
     check_leader_is_kept,
     check_replica_moves,
@@ -72,6 +71,7 @@ class MembershipRequests:
 
     async def apply_own_file(self, term: Term) -> None:
         """Commits this host's pending edit before `term` opens a round, which may be after the former `finish_by`."""
+        await term.change_membership(self._known_servers.apply_moves)
         with contextlib.suppress(OSError, ConfigError, RefusedError):
             await self._submit_own_file(lambda versions: self._apply_versions(term, versions))
 
@@ -115,7 +115,7 @@ class MembershipRequests:
         """Commits an edit whose moves are in force already, or whose operator `init` could not ask the leader."""
 
         def plan_change(membership: Membership) -> Membership:
-            membership = apply_moves(membership, self._known_servers.server_list, self._known_servers.config)
+            membership = self._known_servers.apply_moves(membership)
             changed = plan_file_change(membership, versions, term.config)
             check_change(membership, changed, term.config, term.voters)
             if problem := find_quorum_problem(membership, changed, term.config.algorithm, set()):

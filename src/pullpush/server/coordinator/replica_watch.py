@@ -6,7 +6,7 @@ from collections.abc import Callable, Set
 
 from pullpush.concurrency import race
 from pullpush.protocol.membership import Membership
-from pullpush.protocol.membership_changes import apply_moves, plan_replica_change
+from pullpush.protocol.membership_changes import plan_replica_change
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.interface import DeposedError
@@ -54,8 +54,7 @@ class ReplicaWatch:
 
     def _plan_servers(self, membership: Membership) -> Membership:
         term = self._term
-        known_servers = term.service.transport.known_servers
-        membership = apply_moves(membership, known_servers.server_list, known_servers.config)
+        membership = term.service.transport.known_servers.apply_moves(membership)
         if term.run.head.commit.is_final:  # No record could hand the rounds to other replicas.
             return membership
         record_names = ReplicaSets.from_record(term.run.head, term.config).names.union(term.voters)

@@ -83,9 +83,10 @@ class Term:
                 raise UnavailableError(f"epoch {self.epoch} has ended")
             current = self.membership
             # `pullpush resume` may have given up a list that other processes still have.
-            generation, version = self.service.transport.known_servers.server_list.position
+            known_list = self.service.transport.known_servers.server_list
+            generation, version = known_list.position
             changed = replace(change(current), generation=max(current.generation, generation, self.run.generation))
-            if changed != current or (generation, version) > current.position:
+            if changed != current or known_list.get_rank() > ServerList.from_membership(current).get_rank():
                 changed = replace(changed, version=max(current.version, version) + 1)
                 try:
                     await self._store_membership(
