@@ -35,12 +35,12 @@ after a revocation all call `hand_over_index`. All decisions are pure functions 
 ## Spares
 
 **What absence is.** With "not subscribed for 60 s", a script that loads its data for five minutes loses its index to a spare, which loses it to the next, until all are used up. No timeout separates that from a lost host,
-but the launcher knows. It reports every few seconds, and names the scripts that have ended or crash-loop. The timeout that remains is inherent, since silence cannot be told from a slow network; it is a setting. The leader counts only
+but the launcher knows. It reports every few seconds which scripts have yet to construct their `Worker`. A first version reported every running script, so a frozen one kept its index until the step timeout of 30 minutes. The timeout that remains is inherent, since silence cannot be told from a slow network; it is a setting. The leader counts only
 time in which it ran itself, and a new leader starts at zero.
 
 **Who may take an index.** Returning a former host to the pool of spares lets one hostile host cycle through all of them. Retiring it for good leaves healthy machines idle after a partition of 61 s, and the run pauses when a spare is then preempted.
 So it is the last candidate for its own indices only. Takeovers are by index, not by host, so that one bad device does not retire a machine; spares that are in use are filled first, so that giving up indices one at a time uses no more machines.
 
-**Not done.** A host that stays connected, or whose launcher keeps reporting, and never delivers keeps its index; `status` names it. The filter's history of an index passes to its new host.
+**Not done.** A host that stays connected, or whose launcher keeps reporting a start, and never delivers keeps its index; `status` names it. The filter's history of an index passes to its new host.
 
 **Tests.** `tests/protocol/test_roster.py`, `tests/server/test_host_admission.py`, `tests/cli/test_spares.py` and `tests/cli/test_revoked_hosts.py`.

@@ -174,6 +174,16 @@ def test_slow_start_is_no_absence(deployment):
     assert deployment.client.get_head().membership.roster.handovers == ()
 
 
+def test_frozen_worker_is_absent_although_its_launcher_reports(deployment):
+    deployment.start("--workers", "a=gpu-0", "--spares", "a=spare")
+    deployment.start_hosts("gpu-0")
+    deployment.wait_for_contributors({0: "gpu-0"})
+    deployment.start_hosts("spare")
+    children = psutil.Process(deployment.launchers["gpu-0"].pid).children(recursive=True)
+    next(child for child in children if child.cmdline()[:3] == deployment.command[:3]).suspend()
+    deployment.wait_for_contributors({0: "spare"})
+
+
 @pytest.mark.parametrize("command", ["run", "demo"])
 def test_local_spare_replaces_a_revoked_worker(tmp_path, command):
     gate, directory = tmp_path / "gate", tmp_path / "run"

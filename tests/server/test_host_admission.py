@@ -110,7 +110,7 @@ def test_absence_counts_neither_reported_nor_frozen_time():
     presence = HostPresence(0)
     assert presence.count_absences(roster, {0, 1, 2}, 0) == presence.count_absences(roster, {0, 1, 2}, 1000) == set()
     for now in np.arange(1000, 1011, CHECK_SECONDS):
-        presence.add_report(roster, ["a"], {1, 2}, now)
+        presence.add_report(roster, ["a"], 0b101, now)
         vacant = presence.count_absences(roster, {0, 1, 2}, now)
     assert vacant == {1, 2}
     assert presence.count_absences(roster_changes.hand_over_index(roster, 1, "c"), {0, 1, 2}, 1012) == {2}

@@ -1,10 +1,13 @@
 """The text of `pullpush status`."""
 
+import itertools
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 
 from pullpush.inspection.overview import Overview
 from pullpush.inspection.run_statistics import describe_left_out_workers
+
+_MAX_HOST_COUNT = 20
 
 
 def format_overview(overview: Overview) -> str:
@@ -39,10 +42,10 @@ def format_overview(overview: Overview) -> str:
         rows.append(("Workers", f"connected: {', '.join(sites)}; quorum {leader.quorum}"))
         rows.append(("Leader", leader.leader))
         hosts = leader.hosts
-        rows += [("Absent", format_hosts(hosts.absent)), ("Hung", format_hosts(hosts.hung))]
-        rows += [("Spares", ", ".join(hosts.spare)), ("Taken over", format_hosts(hosts.taken_over))]
+        rows += [("Absent", _shorten_hosts(hosts.absent)), ("Hung", _shorten_hosts(hosts.hung))]
+        rows += [("Spares", ", ".join(hosts.spare)), ("Taken over", _shorten_hosts(hosts.taken_over))]
         revoked = [", ".join(hosts.revoked), _format_indices(leader.revoked) if leader.revoked else ""]
-        rows += [("Drained", format_hosts(hosts.drained)), ("Revoked", "; ".join(filter(None, revoked)))]
+        rows += [("Drained", _shorten_hosts(hosts.drained)), ("Revoked", "; ".join(filter(None, revoked)))]
     if leader or is_open:
         rows.append(("Unreachable", ", ".join(name for name, is_up in overview.servers.items() if not is_up)))
     for name, replica in overview.replicas.items():
@@ -68,6 +71,11 @@ def format_hosts(host_indices: Mapping[str, Sequence[int]]) -> str:
     return ", ".join(
         f"{host} ({_format_indices(indices)})" if indices else host for host, indices in host_indices.items()
     )
+
+
+def _shorten_hosts(host_indices: Mapping[str, Sequence[int]]) -> str:
+    text = format_hosts(dict(itertools.islice(host_indices.items(), _MAX_HOST_COUNT)))
+    return text + (f" and {count} more" if (count := len(host_indices) - _MAX_HOST_COUNT) > 0 else "")
 
 
 def _format_indices(indices: Sequence[int]) -> str:

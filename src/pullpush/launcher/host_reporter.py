@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from pullpush.client.operations import call_leader
 from pullpush.concurrency import LoopThread, gather_all, start_task
-from pullpush.config import Config
+from pullpush.config import MAX_WORKER_COUNT, Config
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import Assignment
@@ -14,8 +14,6 @@ from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity
 
 _RETRY_SECONDS = 1.0
-_MAX_STOPPED_COUNT = 256
-"""So many indices fit in a worker's message. The others are reported once spares have taken these over."""
 
 
 class HostReporter:
@@ -25,8 +23,8 @@ class HostReporter:
     """
 
     def __init__(self, config: Config, identities: Sequence[Identity], hosts: Mapping[int, str]) -> None:
-        self.stopped_indices: Collection[int] = ()
-        """Set it to the workers that have ended or keep failing, so that spares take them over."""
+        self.starting_indices: Collection[int] | None = None
+        """The workers that no spare may take over, since their scripts are still starting. None means all."""
         self.hosts = dict(hosts)
         """The host of each index that is assigned, as of the last `take_new_workers`."""
         self._is_spare = not hosts
@@ -89,9 +87,10 @@ class HostReporter:
 
     async def _send_report(self, transport: Transport) -> float:
         """Returns the seconds until the next report is due."""
-        stopped_indices = [index for index in self.stopped_indices if index in self.hosts][:_MAX_STOPPED_COUNT]
+        indices = self.hosts if self.starting_indices is None else self.starting_indices
+        bitmap = sum(1 << index for index in indices).to_bytes(MAX_WORKER_COUNT // 8)  # It fits a worker's message.
         with contextlib.suppress(UnavailableError, RefusedError):
-            if assignment := await call_leader(transport, routes.HOST_REPORT, set(stopped_indices)):
+            if assignment := await call_leader(transport, routes.HOST_REPORT, bitmap):
                 self._assignments = self._assignments | {transport: assignment}  # Another thread reads it.
                 return assignment.report_seconds
         return _RETRY_SECONDS

@@ -43,6 +43,8 @@ class ScriptMonitor:
         self._report = report
         self._polled_at = time.monotonic()
         self._is_command_reporting = False
+        self.starting_names = {process.name for process in processes}
+        """The scripts that were running at the last poll, and were not known to have constructed their Worker."""
         self._ended_processes: set[ManagedProcess] = set()
 
     def add_process(self, process: ManagedProcess) -> None:
@@ -61,6 +63,8 @@ class ScriptMonitor:
             return
         self._polled_at = time.monotonic()
         statuses = self.read_statuses()
+        running = {process.name: status for process, status in statuses.items() if process.is_running}
+        self.starting_names = {name for name, status in running.items() if not status or status.phase == "starting"}
         for watch in self._watches:
             status = statuses[watch.process]
             previous_heartbeat, watch.heartbeat = watch.heartbeat, watch.process.read_heartbeat()

@@ -101,8 +101,10 @@ class WorkerWatch:
             raise error
 
     def _follow_assignment(self) -> None:
-        stopped_names = self._supervisor.get_finished_names().union(self._supervisor.get_crash_loops())
-        self._reporter.stopped_indices = [self._workers.get_index(name) for name in stopped_names]
+        starting_names = self._scripts.starting_names - self._supervisor.get_crash_loops().keys()
+        self._reporter.starting_indices = [
+            i for i, process in self._processes.items() if process.name in starting_names
+        ]
         new_hosts = self._reporter.take_new_workers()
         for index, process in self._processes.items():
             if index not in self._reporter.hosts and self._is_unassigned(index):

@@ -34,6 +34,7 @@ class LocalWorkers:
         self._log_directory = log_directory
         self._processes = {process.name: process for process in processes}
         is_shared = bool(processes) and processes[0].name != get_worker_name(0)
+        self._shared_name = processes[0].name if is_shared else None
         self._names = {
             index: processes[0 if is_shared else index].name
             for index in range(config.worker_count if is_shared else len(processes))
@@ -104,7 +105,10 @@ class LocalWorkers:
                 self._empty_shard_names.discard(process.name)
                 self.scripts.add_process(process)
                 self.supervisor.add_process(process)
-        self._reporter.stopped_indices = self._list_stopped_indices()
+        starting_names = self.scripts.starting_names - self.supervisor.get_crash_loops().keys()
+        if self._shared_name:  # It restarts its workers by itself, and their statuses are mixed.
+            starting_names.add(self._shared_name)
+        self._reporter.starting_indices = [index for index, name in self._names.items() if name in starting_names]
 
     def _check_config_error(self, name: str) -> None:
         """An empty shard stops only its worker, while the others reach the quorum."""

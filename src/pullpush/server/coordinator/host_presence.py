@@ -1,6 +1,6 @@
 """Which indices are vacant and which hosts are waiting: a pure state machine that takes the time as an argument."""
 
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Iterable, Set
 
 from pullpush.protocol.roster import Roster
 
@@ -19,7 +19,7 @@ def is_host_waiting(roster: Roster, host: str) -> bool:
 
 
 class HostPresence:
-    """A worker is present while it is subscribed, or while its launcher reports it, as during a long start."""
+    """A worker is present while it is subscribed, or while its launcher reports that its script is starting."""
 
     def __init__(self, now: float) -> None:
         self._checked_at = now
@@ -27,12 +27,12 @@ class HostPresence:
         self._absent_seconds: dict[tuple[int, str], float] = {}
         """By index and host, so a handover starts a new count."""
 
-    def add_report(self, roster: Roster, hosts: Iterable[str], stopped_indices: Collection[int], now: float) -> None:
-        """Notes that the launcher of `hosts` is alive, and runs their workers except `stopped_indices`."""
+    def add_report(self, roster: Roster, hosts: Iterable[str], starting_mask: int, now: float) -> None:
+        """Notes that the launcher of `hosts` is alive. Bit i of `starting_mask` is set while worker i is starting."""
         for host in hosts:
             self._reported_at[host] = now
             for index in roster.host_indices.get(host, ()):
-                if index not in stopped_indices:
+                if starting_mask >> index & 1:
                     self._absent_seconds.pop((index, host), None)
 
     def list_reporting_hosts(self, now: float) -> set[str]:

@@ -58,12 +58,12 @@ class RosterKeeper:
         is_new = time.monotonic() < self._started_at + _RECONNECT_SECONDS
         return {*self._collector.fleet.connected, *(self._term.run.head.contributors if is_new else ())}
 
-    def add_report(self, hosts: Collection[str], stopped_indices: Collection[int]) -> Assignment | None:
+    def add_report(self, hosts: Collection[str], starting_mask: int) -> Assignment | None:
         """Takes the report of the launcher of `hosts`. Returns what it must run, or None if they are not added yet."""
         roster, run = self._roster, self._term.run
         if roster.all_hosts.isdisjoint(hosts):
             return None
-        self._presence.add_report(roster, hosts, stopped_indices, time.monotonic())
+        self._presence.add_report(roster, hosts, starting_mask, time.monotonic())
         indices = (index for host in hosts for index in roster.host_indices.get(host, ()) if index not in run.revoked)
         is_waiting = any(is_host_waiting(roster, host) and host not in run.revocations for host in hosts)
         return Assignment(

@@ -21,10 +21,10 @@ class RosterRequests:
         service.add_message_route(routes.HOST_REPORT, self._handle_host_report)
         service.add_message_route(routes.REVOKE, self._handle_revoke)
 
-    async def _handle_host_report(self, call: Call, stopped_indices: set[int]) -> Assignment | None:
+    async def _handle_host_report(self, call: Call, bitmap: bytes) -> Assignment | None:
         keeper = self._get_leader().roster_keeper
         hosts = [self._service.get_host(call)] if call.peer.role == "worker" else self._service.roster.all_hosts
-        return keeper.add_report(hosts, stopped_indices)
+        return keeper.add_report(hosts, int.from_bytes(bitmap))
 
     async def _handle_revoke(self, call: Call, hosts: set[str]) -> bool:
         leader = self._get_leader()
