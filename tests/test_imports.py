@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "pullpush"
 LAYERS = [
     *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "paths", "concurrency", "config"),
-    *("file_versions", "host_state"),
+    *("file_versions", "host_state", "revocation_files"),
     *("protocol", "transport", "storage", "server", "worker", "client", "inspection", "launcher", "demo", "cli"),
 ]
 """A module may import from its own layer and from earlier ones."""
