@@ -11,15 +11,19 @@ import msgspec
 
 from pullpush import Client
 from pullpush.algorithm.rules.coordinate_wise import MedianRule
+from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.replica_view import ReplicaSets
+from pullpush.protocol.roster import Roster
 from pullpush.server.aggregator.admission import Admission
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.commit_log.etcd import EtcdLog
 from pullpush.server.coordinator import attempt, leader, replica_watch
 from pullpush.server.coordinator.collector import Collector
+from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.membership_register import MembershipRegister
 from pullpush.storage import replica_source
 from pullpush.worker import array_worker
 from pullpush.worker.array_worker import ArrayWorker
@@ -60,6 +64,7 @@ def skip_fencing(name):
     Chain.advance_head = overwrite_record
     replica_source.check_parent = lambda parent, commit: None
     Term.knows_head = lambda self, status: True
+    MembershipRegister.check_ballot = lambda self, ballot: None
 
 
 def skip_parent_check(name):
@@ -143,6 +148,31 @@ def lower_quorum(name):
 def accept_one_replica(name):
     if name.startswith("coordinator"):
         ReplicaSets.has_majority = lambda self, names: bool(names)
+
+
+def skip_membership_storage(name):
+    """A leader confirms a change that no replica has stored."""
+    store_on_majority = ReplicaGroup.store_on_majority
+
+    async def store_other_messages(self, replica_sets, route, message):
+        if route is not routes.SET_MEMBERSHIP:
+            await store_on_majority(self, replica_sets, route, message)
+
+    ReplicaGroup.store_on_majority = store_other_messages
+
+
+def lower_quorum_to_contributors(name):
+    """The leader commits a lower Q by itself, if workers are absent."""
+
+    def lower_quorum(membership, contributors, algorithm):
+        return msgspec.structs.replace(membership, quorum=5) if 0 < len(contributors) < 9 else membership
+
+    roster_changes.count_contributors = lower_quorum
+
+
+def ignore_handovers(name):
+    """The servers admit the first host of each index."""
+    Roster.hosts = property(lambda self: self.first_hosts)
 
 
 def delay_loading(name):

@@ -48,8 +48,9 @@ class HostDirectory:
         self._operator_data = config.resolve_path(config.run.data_directory)
         self._data = self.path / config.run.data_directory
         (self.path / config.run.credentials_directory).mkdir(parents=True)
-        for link_name in ("logs", "history", "archive", config.run.initial_model):
+        for link_name in ("logs", "history", config.run.initial_model):
             (self.path / link_name).symlink_to(config.resolve_path(link_name))
+        (self.path / "operator").symlink_to(config.path.parent)
         (self.path / "replicas").symlink_to(self._operator_data)
         if is_data_shared:
             self._data.symlink_to(self._operator_data)

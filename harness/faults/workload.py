@@ -136,10 +136,10 @@ def _take_steps(worker, generator, train_seconds):
 
 
 def run_archiver(config):
-    """Archives the run into `archive` beside its cluster file, and starts again after an outage."""
+    """Archives the run into `archive` in the operator's directory, and starts again after an outage."""
     while True:
         with contextlib.suppress(UnavailableError), Client(config.path, timeout_seconds=5) as client:
-            client.archive(config.resolve_path("archive"))
+            client.archive(config.resolve_path("operator", "archive"))
             return
 
 

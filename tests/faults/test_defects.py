@@ -9,7 +9,9 @@ from harness.faults import defects
 from harness.faults.catalog import KINDS
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster
+from harness.faults.cluster_files import rename_worker_hosts
 from harness.faults.history import Answered, Fault
+from harness.faults.submissions import change_during_pause
 
 
 def collect_messages(cluster):
@@ -104,3 +106,27 @@ def test_minority_storage_violates_durability_and_pause(tmp_path):
         messages = collect_messages(cluster)
     assert "while it was on 1 disks" in messages["check_durability"]
     assert "was committed during the storage outage" in messages["check_pause"]
+
+
+def test_change_that_no_replica_stores_violates_membership_requests(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, defects=[defects.skip_membership_storage]) as cluster:
+        cluster.start_all()
+        next(change_during_pause("failover", cluster, random.Random(0)))
+        assert "pause_seconds = None, after a change" in collect_messages(cluster)["check_membership_requests"]
+
+
+def test_quorum_that_follows_absences_violates_quorum_changes(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, defects=[defects.lower_quorum_to_contributors]) as cluster:
+        cluster.start_all()
+        cluster.kill(*cluster.get_names("worker")[8:])
+        cluster.wait_for_membership(lambda membership: membership.quorum == 5)
+        assert "lowers Q from 7 to 5" in collect_messages(cluster)["check_quorum_changes"]
+
+
+def test_admitted_former_host_violates_index_use(tmp_path):
+    with FaultCluster(tmp_path, use_etcd=False, defects=[defects.ignore_handovers]) as cluster:
+        cluster.start_all()
+        cluster.submit_edit(lambda document: rename_worker_hosts(document, {"gpu-a0": "new"}))
+        cluster.wait_for_rounds(2)
+        cluster.wait_for_contribution("worker-0")
+        assert "from gpu-a0, but that index belongs to new" in collect_messages(cluster)["check_index_use"]

@@ -125,8 +125,8 @@ def test_rounds_that_the_operator_gave_up_stay_on_their_disk_and_out_of_the_run(
         cluster.wait_until(lambda: restart_workers_until_round(lost_head.round + 2), "the run passes the lost rounds")
         assert client.get_records(lost_head.round, lost_head.round) != [lost_head]
     with Client(lost_store.directory) as stored:
-        assert stored.get_head() == lost_head
-        assert len(stored.get_model()) > 0
+        assert stored.get_records(lost_head.round, lost_head.round) == [lost_head]
+        assert len(stored.get_model(lost_head.round)) > 0
 
 
 def test_worker_does_not_join_another_history_that_has_passed_its_own(tmp_path):
