@@ -41,6 +41,8 @@ time in which it ran itself, and a new leader starts at zero.
 **Who may take an index.** Returning a former host to the pool of spares lets one hostile host cycle through all of them. Retiring it for good leaves healthy machines idle after a partition of 61 s, and the run pauses when a spare is then preempted.
 So it is the last candidate for its own indices only. Takeovers are by index, not by host, so that one bad device does not retire a machine; spares that are in use are filled first, so that giving up indices one at a time uses no more machines.
 
+**Measured on one machine**, once: with 4 of 10 workers killed, Q = 7, `takeover_seconds` = 5 and scripts without torch, all ten contributed again after 7.7 s.
+
 **Not done.** A host that stays connected, or whose launcher keeps reporting a start, and never delivers keeps its index; `status` names it. The filter's history of an index passes to its new host.
 
 **Tests.** `tests/protocol/test_roster.py`, `tests/server/test_host_admission.py`, `tests/cli/test_spares.py` and `tests/cli/test_revoked_hosts.py`.

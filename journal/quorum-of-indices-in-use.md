@@ -14,6 +14,8 @@ The second row was the plan, and gains nothing here: the new workers do contribu
 **Decision.** Q is a ratchet. The leader raises it to the smaller of two defaults: that of the indices in use, and that of the head's contributors that are still connected. It thus reaches the full default as soon as the lost workers return, and each value leaves the slack
 of the formula among workers that were live. Hostile workers can influence it only by contributing.
 
+Measured on one machine, with a network namespace per host, the three steps of the table committed all 72 rounds with Q = 6, and nine workers contributed after each step.
+
 **The floor.** f grows with the indices in use, and the robust rules need 2f + 1 contributions. After enough appended replacements, that exceeds the live workers. Raising Q would pause the run, and keeping it would break the floor, so such
 indices stay pending: they contribute, but do not count. The rules' own f includes pending indices, or 90 workers appended to 10 would meet f = 1 in their first round.
 

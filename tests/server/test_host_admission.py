@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,11 +16,14 @@ from pullpush.config import Config, RunSettings, SpareSpec, WorkerGroup
 from pullpush.errors import RefusedError, RunFailedError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol import roster_changes, routes
+from pullpush.protocol.messages import ContributionHeader
 from pullpush.protocol.roster import Roster
 from pullpush.server.coordinator.host_presence import CHECK_SECONDS, HostPresence
+from pullpush.transport.budget import BASE_LIMITS
 from pullpush.transport.certificate_authority import create_credentials
-from pullpush.transport.client import Transport
+from pullpush.transport.client import CONTRIBUTION_HEADER, Transport
 from pullpush.transport.credentials import HOST_VARIABLE, Identity, get_host_identity
+from pullpush.transport.peer_connection import WorkerAccounts
 from tests.cli.commands import wait_until
 
 TENSORS = {"weight": np.zeros(8, np.float32)}
@@ -115,3 +119,35 @@ def test_absence_counts_neither_reported_nor_frozen_time():
     assert vacant == {1, 2}
     assert presence.count_absences(roster_changes.hand_over_index(roster, 1, "c"), {0, 1, 2}, 1012) == {2}
     assert (presence.list_reporting_hosts(1012), presence.list_reporting_hosts(1020)) == ({"a"}, set())
+
+
+def test_budget_of_a_host_grows_with_its_indices():
+    index_counts = {"gpu": 8}
+    accounts = WorkerAccounts(lambda host: index_counts.get(host, 0))
+    budget, spare_budget = (accounts.update_budget(get_host_identity(host)) for host in ("gpu", "spare"))
+    for other in (budget, spare_budget):
+        other.spend("log lines", 4 * BASE_LIMITS["log lines"].capacity)
+    assert (budget.is_exhausted("log lines"), spare_budget.is_exhausted("log lines")) == (False, True)
+    index_counts["gpu"] = 2
+    assert accounts.update_budget(get_host_identity("gpu")).is_exhausted("log lines")
+
+
+def test_host_cannot_add_a_refusal_to_another_index(config):
+    async def upload_as_worker_0():
+        transport = Transport(config, get_host_identity("spare", 0))
+        fields = {"run_id": "", "parent_hash": "", "nonce": "", "train_seconds": 0, "projected_seconds": 0}
+        headers = {CONTRIBUTION_HEADER: msgspec.json.encode(ContributionHeader(round=1, steps=1, **fields)).decode()}
+        try:
+            async with transport.request("aggregator-0", routes.CONTRIBUTE.get_path(0), b"x", headers=headers):
+                pass
+        finally:
+            await transport.close()
+
+    with pullpush.Client(config, timeout_seconds=180) as client, ThreadPoolExecutor() as pool:
+        first = pool.submit(contribute, pullpush.ArrayWorker(TENSORS, config.path, index=1), 1)
+        wait_until(lambda: client.get_status().contribution_count == 1)
+        with pytest.raises(RefusedError, match="worker 0 belongs to host"):
+            asyncio.run(upload_as_worker_0())
+        contribute(pullpush.ArrayWorker(TENSORS, config.path, index=2), 1)
+        first.result()
+        assert client.get_head().refusals == {}
