@@ -110,34 +110,42 @@ def _get_views(data, specs, alignment):
 
 
 class _Replay:
-    """The state of a marked model with 8-bit aggregates, float32 parameters, and no tied or frozen tensors."""
+    """The state of a model with 8-bit aggregates, float32 parameters, and no tied tensors."""
 
     def __init__(self, manifest):
         assert manifest["download_bits"] == 8
-        self.parameter_specs = [spec for spec in manifest["tensors"] if spec.get("kind") != "buffer"]
-        buffer_specs = (spec for spec in manifest["tensors"] if spec.get("kind") == "buffer")
-        self.buffer_specs = sorted(buffer_specs, key=lambda spec: spec["dtype"])
+        self.parameter_specs = [spec for spec in manifest["tensors"] if "kind" not in spec]
+        specs = sorted(manifest["tensors"], key=lambda spec: spec["dtype"])
+        self.buffer_specs = [spec for spec in specs if spec.get("kind") == "buffer"]
+        self.frozen_specs = [spec for spec in specs if spec.get("kind") == "constant"]
         block_count = sum(_get_padded_size(spec, _BLOCK_BYTES) for spec in self.parameter_specs) // _BLOCK_BYTES
         slice_count = manifest["slice_count"]
         bounds = [block_count * index // slice_count for index in range(slice_count + 1)]
         self.slices = [slice(*pair) for pair in itertools.pairwise(bounds)]
         self.parameters, self.velocity, self.update = np.zeros((3, block_count, marks.BLOCK_SIZE), np.float32)
         self.buffers = bytes(sum(_get_padded_size(spec, 8) for spec in self.buffer_specs))
+        self.update_buffers = self.buffers
+        self.frozen = b""
 
     def load_initial_snapshot(self, prefix):
         """A damaged part stays zero, which is its value in the fault suite's model."""
-        *parts, buffers = (read_checked(Path(f"{prefix}{index}")) for index in range(len(self.slices) + 1))
+        *parts, buffers, self.frozen = (read_checked(Path(f"{prefix}{index}")) for index in range(len(self.slices) + 2))
         for rows, part in zip(self.slices, parts, strict=True):
             if part:
                 self.parameters[rows].flat = np.frombuffer(part, "<f4")
         self.buffers = buffers or self.buffers
 
-    def split_tensors(self, blocks):
-        parameters = _get_views(blocks, self.parameter_specs, _BLOCK_BYTES)
-        return parameters | _get_views(self.buffers, self.buffer_specs, 8)
+    def _split_tensors(self, blocks, buffers):
+        return _get_views(blocks, self.parameter_specs, _BLOCK_BYTES) | _get_views(buffers, self.buffer_specs, 8)
+
+    def get_aggregate(self):
+        return self._split_tensors(self.update, self.update_buffers)
+
+    def get_model(self):
+        return self._split_tensors(self.parameters, self.buffers) | _get_views(self.frozen, self.frozen_specs, 8)
 
     def decode_aggregate(self, data, expected_hashes):
-        """Sets `update` and `buffers`. Returns whether `data` matches the record's hashes."""
+        """Sets `update` and `update_buffers`. Returns whether `data` matches the record's hashes."""
         sizes = [(rows.stop - rows.start) * (4 + marks.BLOCK_SIZE) for rows in self.slices]
         offsets = [0, *itertools.accumulate(sizes), len(data)]
         parts = [memoryview(data)[first:end] for first, end in itertools.pairwise(offsets)]
@@ -147,10 +155,28 @@ class _Replay:
             scales = np.frombuffer(part, "<f4", rows.stop - rows.start)
             codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(-1, marks.BLOCK_SIZE)
             np.multiply(codes.astype(np.float32) - np.float32(128), scales[:, None], out=self.update[rows])
-        self.buffers = bytes(parts[-1])
+        self.update_buffers = bytes(parts[-1])
         return True
 
+    def _rebase_layers(self, layers):
+        """Replays a calibration round, which changes only `layers` and keeps their function."""
+        self.buffers = bytearray(self.buffers)
+        model, aggregate = self.get_model(), self.get_aggregate()
+        prefixes = [name.removesuffix("running_mean") for name in sorted(model) if name.endswith("running_mean")]
+        for index, eps in layers:
+            names = [prefixes[index] + suffix for suffix in ("weight", "bias", "running_mean", "running_var")]
+            weight, bias, mean, variance = (model[name].astype(np.float64) for name in names)
+            new_mean, new_variance = (aggregate[name].astype(np.float64) for name in names[2:])
+            slope = weight / np.sqrt(np.maximum(variance, 0) + eps)
+            weight, bias = slope * np.sqrt(np.maximum(new_variance, 0) + eps), bias + slope * (new_mean - mean)
+            for name, values in zip(names, (weight, bias, new_mean, new_variance), strict=True):
+                model[name][:] = values
+
     def apply_update(self, commit):
+        if commit.get("rebased_layers") is not None:
+            return self._rebase_layers(commit["rebased_layers"])
+        if commit["round"]:
+            self.buffers = self.update_buffers
         momentum = np.float32(commit["outer_momentum"])
         rate = np.float32(commit["outer_rate"])
         for rows in np.array_split(np.arange(len(self.update)), math.ceil(len(self.update) / 256)):
@@ -166,7 +192,7 @@ class _Replay:
 def summarize_disk(directory, worker_count):
     """Verifies every file of a stopped replica, replays its rounds from round 0, and decodes their marks.
 
-    `worker_count` is that for which the marked model was created.
+    `worker_count` is that for which the marked model was created, or None for a model without marks.
     """
     summary = DiskSummary(directory.name, [], [], [], position=read_membership_position(directory))
     replay = None
@@ -178,7 +204,6 @@ def summarize_disk(directory, worker_count):
         record = json.loads(text)
         commit = record["commit"]
         number = record["commit"]["round"]
-        assert not commit.get("rebased_layers"), "the parser does not replay the calibration of a BatchNorm warm start"
         if number == 0:
             replay = _Replay(record["manifest"])
             summary.settings = record["manifest"]["settings"]
@@ -200,23 +225,27 @@ def summarize_disk(directory, worker_count):
             if not (aggregate.exists() and replay.decode_aggregate(aggregate.read_bytes(), commit["aggregate_hashes"])):
                 summary.damaged_files.append(aggregate.name)
                 continue
-            update = replay.split_tensors(replay.update)
-            stored.marks, stored.traces = marks.decode_marks(update, worker_count, number)
-            stored.samples = marks.decode_samples(update)
-            if marks.EMBEDDED_NAME not in update:
-                stored.average = marks.measure_average(update, worker_count, number, stored.marks)
+            _decode_update(stored, replay.get_aggregate(), worker_count)
         else:
             replay.load_initial_snapshot(path.with_name(f"{prefix}.snapshot"))
         if number == replayed_round + 1:
             replayed_round = number
             replay.apply_update(commit)
-            model = replay.split_tensors(replay.parameters)
+            model = replay.get_model()
             stored.replayed_hash = marks.hash_model(model)
-            stored.probe = marks.get_probe(model)
+            stored.probe = marks.get_probe(model) if worker_count else None
             _check_snapshots(summary, path.with_name(f"{prefix}.snapshot"), replay, number)
         summary.rounds.append(stored)
         summary.position = max(summary.position, stored.membership.position)
     return summary
+
+
+def _decode_update(stored, update, worker_count):
+    if worker_count:
+        stored.marks, stored.traces = marks.decode_marks(update, worker_count, stored.round)
+        stored.samples = marks.decode_samples(update)
+        if marks.EMBEDDED_NAME not in update:
+            stored.average = marks.measure_average(update, worker_count, stored.round, stored.marks)
 
 
 def _check_snapshots(summary, prefix, replay, round_number):

@@ -1,5 +1,6 @@
 """Each check passes a correct history, and names the defect of a bad one."""
 
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from harness.faults import marks
 from harness.faults.checker import Evidence, find_violations
-from harness.faults.disk import DiskSummary, StoredRound
+from harness.faults.disk import DiskSummary, StoredRound, summarize_disk
 from harness.faults.history import (
     Answered,
     ArchiveVerified,
@@ -418,3 +419,9 @@ def test_history_ignores_a_torn_last_line(tmp_path):
     with next(tmp_path.iterdir()).open("ab") as file:
         file.write(b'{"type":"Cra')
     assert [event.error for event in HistoryReader(tmp_path).read_new_events()] == ["whole"]
+
+
+def test_parser_replays_a_calibration_round():
+    summary = summarize_disk(Path(__file__).parents[1] / "inspection" / "stored_warm_start", None)
+    assert [stored.replayed_hash for stored in summary.rounds] == [stored.model_hash for stored in summary.rounds]
+    assert (len(summary.rounds), summary.damaged_files, summary.wrong_snapshots) == (4, [], [])
