@@ -64,10 +64,13 @@ The main job's step is 26 ms. `torch.manual_seed` is called only once a round, s
 
 - The second `DataLoader` and its keys form a reference cycle. When the garbage collector freed one with persistent workers, it closed their queues first and then waited 5 s for each. The worker now stops them itself.
 - I first seeded every generator among a stream's attributes. A stream may use one with a common seed to divide its files among the workers, so those keep the script's seed.
+- A tester found two gaps. A `DataLoader` subclass with `set_epoch` and a fixed order, as Accelerate's, started again; its samplers show that order, so it now skips. And a generator inside a `Subset` or a transform was not
+  seeded, so a restart repeated its augmentation.
 
 ## What remains
 
-- A stream whose `set_epoch` does not change its order starts again after a restart. Only a probe could tell, and the probes are what failed.
+- WRONG-260: a stream whose `set_epoch` does not change its order starts again after a restart, where 0.2.3 skipped it for up to 30 s. So does a sampler that counts its own epochs, as before.
+  Only a probe could tell. Always skipping would be exact, but would load every earlier batch of a stream that shuffles correctly, for hours if it is large. An expected failure has both cases.
 - A fixed order or a function repeats the batches by which the worker was ahead, unless `batches_per_step` accounts for them. The true position is lost with the host.
 - A sample on which the dataset raises now ends every restart in that round, where a new shuffle used to postpone it to a later point.
 - torchdata 0.11's `StatefulDataLoader` was run by hand in four configurations. The suite has a stand-in, since torchdata is no dependency.

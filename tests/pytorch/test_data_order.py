@@ -11,11 +11,13 @@ import pytest
 import torch
 from torch.utils.data import (
     BatchSampler,
+    ConcatDataset,
     DataLoader,
     Dataset,
     DistributedSampler,
     IterableDataset,
     RandomSampler,
+    Subset,
     SubsetRandomSampler,
     WeightedRandomSampler,
     get_worker_info,
@@ -94,7 +96,27 @@ class EpochValues(Dataset):
         return self.order[index]
 
 
+class Noise:
+    def __init__(self):
+        self.generator = random.Random(0)
+
+    def __call__(self, value):
+        return value + self.generator.random() / 2
+
+
+class TransformedValues(Dataset):
+    def __init__(self):
+        self.transforms = [float, Noise()]
+
+    def __len__(self):
+        return len(VALUES)
+
+    def __getitem__(self, index):
+        return self.transforms[1](self.transforms[0](index))
+
+
 SHUFFLED_LOADERS = {
+    "nested": lambda: DataLoader(Subset(ConcatDataset([TransformedValues()]), VALUES), 10, shuffle=True),
     "shuffle": lambda: DataLoader(AugmentedValues(), 10, shuffle=True),
     "workers": lambda: DataLoader(AugmentedValues(), 10, shuffle=True, num_workers=2),
     "persistent": lambda: DataLoader(AugmentedValues(), 10, shuffle=True, num_workers=2, persistent_workers=True),
@@ -376,6 +398,42 @@ def test_cursor_continues_in_another_instance(create_loader, earlier_counts):
     assert read_rounds(other, 3, [25]) == read_rounds(order, 3, [25])
     assert other.export_state() == order.export_state()
     order.close(), other.close()
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_subclass_with_set_epoch_continues_a_fixed_order_and_shuffles_anew(shuffle):
+    """Accelerate's DataLoaderShard has a `set_epoch` whatever its sampler."""
+    loader = PrefetchingLoader(VALUES, 10, shuffle=shuffle)
+    loader.set_epoch = lambda _: None
+    first, restarted = read_batches(loader, 1, 2), read_batches(loader, 3, 2)
+    assert set(first).isdisjoint(restarted)
+    assert (list_values(first + restarted) == VALUES) != shuffle
+
+
+class CountingSampler:
+    epoch = 0
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(np.random.default_rng(self.epoch).permutation(VALUES)[:50].tolist())
+
+    def __len__(self):
+        return 50
+
+
+class UnshuffledStream(OrderedStream):
+    def set_epoch(self, epoch):
+        pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-260: only a probe shows that the epoch is ignored")
+@pytest.mark.parametrize(
+    "create_loader",
+    [lambda: DataLoader(UnshuffledStream(), 10), lambda: DataLoader(VALUES, 10, sampler=CountingSampler())],
+    ids=["stream", "sampler"],
+)
+def test_restart_repeats_nothing_if_the_order_ignores_the_epoch_number(create_loader):
+    assert list_values(read_batches(create_loader(), 2, 1)) != list_values(read_batches(create_loader(), 1, 1))
 
 
 def test_stream_that_consumes_a_queue_loses_no_batch():

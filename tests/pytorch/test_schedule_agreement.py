@@ -151,6 +151,9 @@ SCHEDULE_FAMILIES = {
     "cyclic": lambda optimizer, value: schedulers.CyclicLR(
         optimizer, float(optimizer.defaults["lr"]) / value, float(optimizer.defaults["lr"]), 10
     ),
+    "cyclic with a function": lambda optimizer, value: schedulers.CyclicLR(
+        optimizer, 0, float(optimizer.defaults["lr"]), 10, scale_fn=lambda cycle: 1 - cycle / value
+    ),
     "function in a phase": create_function_phase,
     "own class": LinearDecay,
 }

@@ -130,10 +130,19 @@ class _MapStyleSource(BatchSource):
 
 
 class _StreamSource(BatchSource):
-    """A restart begins a new epoch, whose number is above that of any earlier one."""
+    """A restart begins a new epoch, whose number is above that of any earlier one, or skips within a fixed order."""
 
     def locate_position(self, position: int) -> tuple[int, int]:
+        if self._has_fixed_order():
+            return _divide_position(position, self.loader)
         return position // self._batches_per_step, 0
+
+    def _has_fixed_order(self) -> bool:
+        """Only a map-style dataset's order is known: a subclass of DataLoader still takes it from its samplers."""
+        if not isinstance(self.loader, DataLoader) or isinstance(self.loader.dataset, IterableDataset):
+            return False
+        samplers = _list_components(self.loader)[2:]
+        return not any(hasattr(part, "generator") or getattr(part, "shuffle", False) for part in samplers)
 
     def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
         return _skip_to_cursor(self._generate_batches, cursor)
@@ -149,12 +158,11 @@ class _StatefulSource(_StreamSource):
     """torchdata's StatefulDataLoader. The script may save its state, so the batches must come from the loader."""
 
     def locate_position(self, position: int) -> tuple[int, int]:
-        is_shuffled = hasattr(self.loader.sampler, "generator") or getattr(self.loader.sampler, "shuffle", False)
-        if self.loader.next_iter_state is not None or is_shuffled:
-            return super().locate_position(position)
-        if isinstance(self.loader.dataset, IterableDataset):
-            return super().locate_position(position) if _has_set_epoch(self.loader.dataset) else (0, position)
-        return _divide_position(position, self.loader)
+        if self.loader.next_iter_state is not None:
+            return position // self._batches_per_step, 0
+        if isinstance(self.loader.dataset, IterableDataset) and not _has_set_epoch(self.loader.dataset):
+            return 0, position
+        return super().locate_position(position)
 
 
 class _FunctionSource(BatchSource):
@@ -214,12 +222,12 @@ def _has_set_epoch(component: object) -> bool:
 
 
 def _list_components(loader: object) -> list[Any]:
-    """Returns the loader, its dataset and its samplers. A sampler can wrap another."""
-    components = [loader, getattr(loader, "dataset", None), getattr(loader, "batch_sampler", None)]
+    """Returns the loader, its dataset, and then its samplers. A sampler can wrap another."""
+    components = [loader, getattr(loader, "dataset", None)]
     for component in components:
-        sampler = getattr(component, "sampler", None)
-        if id(sampler) not in map(id, components):
-            components.append(sampler)
+        for sampler in (getattr(component, name, None) for name in ("batch_sampler", "sampler")):
+            if id(sampler) not in map(id, components):
+                components.append(sampler)
     return components
 
 

@@ -36,6 +36,8 @@ def describe_schedule(scheduler: LRScheduler, positions: list[int]) -> list[str]
         first_position = int(isinstance(scheduler, schedulers.MultiplicativeLR))
         factors = [float(function(position)) for position in positions if position >= first_position]
         texts.append(compute_digest(factors))
+    if scale := getattr(scheduler, "_scale_fn_custom", None):  # CyclicLR numbers its cycles from 1.
+        texts.append(compute_digest([float(scale(position + 1)) for position in positions]))
     parts = getattr(scheduler, "_schedulers", [])
     starts = [0, *scheduler._milestones, math.inf] if isinstance(scheduler, schedulers.SequentialLR) else None
     for index, part in enumerate(parts):

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from torch.utils.data import DataLoader, Dataset, get_worker_info
 
-from pullpush.worker.torch.seeding import Purpose, Seeds, list_own_generators
+from pullpush.worker.torch.seeding import Purpose, Seeds, list_nested_owners, list_own_generators
 
 
 class BatchKey(NamedTuple):
@@ -64,7 +64,7 @@ class _SeededDataset(Dataset[Any]):
         self._collate = loader.collate_fn
         self._is_batched = loader.batch_sampler is not None
         self._seeds = seeds
-        self._generators = list_own_generators([self.dataset, self._collate])
+        self._generators = list_own_generators(list_nested_owners([self.dataset, self._collate]))
 
     def __getitem__(self, key: BatchKey) -> Any:
         if key.epoch != self.epoch and hasattr(self.dataset, "set_epoch"):  # A persistent worker has an old copy.

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 from blake3 import blake3
+from torch.utils.data import Dataset
 
 _GENERATOR_CLASSES = torch.Generator, random.Random, np.random.RandomState, np.random.Generator
 
@@ -63,4 +64,23 @@ class Seeds:
 def list_own_generators(owners: Iterable[object]) -> list[Any]:
     """Returns the generators among the attributes of `owners`."""
     values = (value for owner in owners for value in getattr(owner, "__dict__", {}).values())
-    return [value for value in values if type(value) in _GENERATOR_CLASSES]
+    return list({id(value): value for value in values if type(value) in _GENERATOR_CLASSES}.values())
+
+
+def list_nested_owners(roots: Iterable[object]) -> list[object]:
+    """Returns `roots`, and the datasets and transforms that they hold, as in `Subset`, `ConcatDataset` or `Compose`."""
+    owners = list(roots)
+    known_ids = set(map(id, owners))
+    for owner in owners:
+        for value in getattr(owner, "__dict__", {}).values():
+            # The first member decides, so that a list of a million samples is not searched.
+            is_list = isinstance(value, list | tuple) and len(value) > 0 and (callable(value[0]) or _is_owner(value[0]))
+            for member in value if is_list else [value]:
+                if _is_owner(member) and id(member) not in known_ids:
+                    known_ids.add(id(member))
+                    owners.append(member)
+    return owners
+
+
+def _is_owner(value: object) -> bool:
+    return isinstance(value, Dataset) or (callable(value) and not isinstance(value, type))
