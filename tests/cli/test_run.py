@@ -141,7 +141,7 @@ def test_signal_leaves_no_process_and_the_same_command_resumes(tmp_path, number,
         assert launcher.wait() == expected_code
         wait_until(lambda: not any(map(is_alive, descendants)))
     with Client(directory / "cluster.toml") as client:
-        head = client.get_head()
+        head, _ = client.find_last_committed()
     gate.touch()
     assert "after round 2" in run_pullpush(*arguments).stderr
     assert read_rounds(directory)[1]["model_hash"] == head.commit.model_hash

@@ -76,10 +76,10 @@ def test_exporter_does_not_report_a_missing_archive_as_archived(archive, tmp_pat
 
 def test_exporter_of_a_stopped_run_outlives_a_damaged_record(archive, tmp_path):
     """HANG-182"""
-    run = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    run = create_stopped_run(tmp_path / "run", archive, [6] * 3)
     with Client(run / "cluster.toml") as client:
         collector = RunCollector(client, RunFiles.locate(run))
-        for path in run.glob("data/*/rounds/00000005.record"):
+        for path in run.glob("data/*/rounds/00000006.record"):
             path.write_bytes(b"damaged")
         collector.refresh()
         collector._client.close()
@@ -89,7 +89,7 @@ def test_exporter_of_a_stopped_run_outlives_a_damaged_record(archive, tmp_path):
 
 def test_left_out_workers_are_omitted_while_no_round_is_readable(archive, tmp_path):
     """WRONG-174"""
-    run = create_stopped_run(tmp_path / "run", archive, [5] * 3)
+    run = create_stopped_run(tmp_path / "run", archive, [6] * 3)
     with Client(run / "cluster.toml", timeout_seconds=0) as client:
         collector = RunCollector(client, RunFiles.locate(run))
         assert collector.registry.get_sample_value("pullpush_left_out_workers", {"site": "a"}) is not None

@@ -83,12 +83,12 @@ def test_exporter_goes_on_after_the_run_gave_up_rounds_that_it_saw(tmp_path):
         with pullpush.ArrayWorker(tensors, cluster.config.path, index=0) as worker:
             while worker.begin_round().number <= last_round:
                 worker.finish_round(1, 1.0)
-        cluster.stop()
 
     with start_array_cluster(tmp_path, tensors, RunSettings(rounds=9, local_steps=1)) as cluster:
         train_until(cluster, 1)
         with Client(cluster.config.path, timeout_seconds=3) as client:
             collector = RunCollector(client, RunFiles.locate(tmp_path))
+            cluster.stop()
             shutil.rmtree(tmp_path / "data")
             cluster.start()
             train_until(cluster, 2)
