@@ -35,20 +35,27 @@ A first pause that comes early also overstates their rate, and can shorten a run
 
 ## Release 0.3.0: the user declares the pauses
 
-No history tells a first pause from an outage. `run.pause_seconds` now states their total, each record stores how much has been used, and the leader keeps the rest free.
-The estimate from the last 1,000 rounds, its three thresholds and the three-quarters cap are deleted. A pause that most rounds have still counts toward the step rate once the declared time is used up, so WRONG-47's loader needs no declaration.
+No history tells a first pause from an outage. `run.pause_seconds` now states their total, and each record stores how much has been used, so a new leader knows it too.
+The search for a period in the last 1,000 rounds, with its three thresholds, is deleted. A pause that most rounds have still counts toward the step rate once the declared time is used up, so WRONG-47's loader needs no declaration.
 
-Simulated clock, 500 random runs per row (seeds 70 to 79; 60 to 300 rounds; pauses by round or by step, every 2 to 100 rounds). Each cell is the number that missed the deadline, and the mean part of the steps in the others.
+**The first version kept the whole unused total free.** Of 500 simulated runs that had time for their pauses, it shortened none; release 0.2.3 shortened 120, or 395 with a new leader every 25 rounds.
+But a late run takes fewer steps, and so fewer pauses. A tester found a true declaration that left 17% of the steps that 0.2.3 took, and one that missed the deadline. The test of late runs had been narrowed to fit that design, and is whole again.
 
-| Runs | Leader changes | 0.2.3 | Declared | Not declared |
-|---|---|--:|--:|--:|
-| Late; pauses are 5 to 30% of the run | never | 54; 72% | 0; 69% | 62; 73% |
-| | every 25 rounds | 61; 73% | 0; 69% | 61; 73% |
-| Late; pauses are 30 to 65% | never | 104; 67% | 10; 54% | 199; 74% |
-| | every 25 rounds | 172; 72% | 10; 54% | 194; 75% |
+Simulated clock, 200 late runs per column, with 60 to 99% of the time that they need and a pause every 2 to 100 rounds. Chosen on seeds 0 to 9; these are seeds 70 to 79.
+Each cell is the number that missed the deadline, and the mean part of the steps in the others. The columns give the pauses' share of the run, and what they follow.
 
-Of 500 runs that had time for their pauses, release 0.2.3 shortened 120, or 395 with the changes of leader; with the declaration, none.
+| Reserve | 5 to 30%: steps | rounds | schedule | 30 to 65%: steps | rounds | schedule |
+|---|--:|--:|--:|--:|--:|--:|
+| Release 0.2.3 | 5; 74% | 36; 67% | 40; 68% | 33; 75% | 45; 58% | 97; 60% |
+| The unused total | 0; 67% | 0; 67% | 0; 67% | 6; 53% | 6; 53% | 6; 53% |
+| At most the declared time per step, for the steps that fit, and the longest pause | 0; 72% | 0; 67% | 0; 67% | 1; 72% | 1; 58% | 74; 66% |
+| The same with the measured time per step, if that is higher | 0; 72% | 0; 67% | 0; 67% | 1; 72% | 0; 56% | 38; 59% |
+| That without the longest pause | 1; 74% | 31; 70% | 32; 70% | 15; 78% | 63; 55% | 101; 61% |
+| **Chosen:** the fourth row, with a round's overhead in the steps that fit | 0; 72% | 0; 67% | 0; 67% | 1; 72% | 0; 56% | 46; 61% |
+| No declaration | 5; 75% | 40; 69% | 59; 70% | 55; 78% | 94; 69% | 174; 68% |
 
-**Cost.** A shortened run takes fewer pauses than were declared, and that time stays unused. Scaling the reserve with the skipped steps was not built: it would guess that pauses follow steps, and miss if they follow the clock or the schedule.
-For the same reason, a run whose declared pauses leave no time for its rounds misses its deadline, although skipping might have removed enough of them; the old test of late runs, from 60% of the needed time, now starts at 72%.
-Without a declaration, runs with long pauses miss more often than before, and the error names the key and the measured total. An unplanned stall of most workers uses up the declared time, since it looks the same.
+Without the overhead, one run of the old test ended 33 s early, against its bound of 30. Capping the longest pause at three quarters of the time, or adding the declared time that is overdue, changed at most 6 misses.
+The reserve never exceeds the unused total, so a run that fits is still unchanged.
+
+**Cost.** Long pauses that follow the schedule do not shrink with the steps, and miss more often than under the first version. Steps and rounds are what a training loop counts, so they decided.
+Without a declaration, runs miss more often than before; the error names the key and the measured total. An unplanned stall of most workers uses up the declared time, since it looks the same.

@@ -32,7 +32,7 @@ def simulate_run(monkeypatch, round_count, available_seconds, get_paused_seconds
         if len(step_counts) % term_rounds == 0:
             pacer = pacing.Pacer()
         commit = Commit(round=0, attempt="", parent_hash="", model_hash="", schedule_round=pace.schedule_round)
-        parent = Record(commit=commit, config_hash="", committed_at=0, paused_seconds=pace.paused_seconds)
+        parent = Record(commit=commit, config_hash="", committed_at=0, pauses=pace.pauses)
         steps = pace.next_local_steps
         step_counts.append(steps)
         paused_seconds = get_paused_seconds(step_counts)
@@ -53,15 +53,15 @@ def pause_by_step(step_counts):
 
 @pytest.mark.parametrize("round_count", [60, 300])
 @pytest.mark.parametrize("get_paused_seconds", [pause_by_round, pause_by_step])
-def test_late_run_finishes_in_time_if_its_declared_pauses_fit(monkeypatch, get_paused_seconds, round_count):
-    for percentage in range(72, 100):
+def test_late_run_with_periodic_pauses_finishes_in_time_and_uses_it(monkeypatch, get_paused_seconds, round_count):
+    for percentage in range(60, 100):
         available_seconds = 3.1 * round_count * percentage / 100
         _, seconds = simulate_run(monkeypatch, round_count, available_seconds, get_paused_seconds, 2 * round_count)
-        assert seconds < available_seconds
+        assert available_seconds - 30 < seconds < available_seconds
 
 
-@pytest.mark.parametrize("term_rounds", [999, 7])
-def test_late_run_uses_the_time_that_its_declared_pauses_leave(monkeypatch, term_rounds):
+@pytest.mark.parametrize("term_rounds", [7, 25])
+def test_changes_of_leader_make_a_late_run_neither_late_nor_early(monkeypatch, term_rounds):
     for available_seconds in range(750, 930, 10):
         _, seconds = simulate_run(monkeypatch, 300, available_seconds, pause_by_round, 600, term_rounds)
         assert available_seconds - 30 < seconds < available_seconds
@@ -100,11 +100,11 @@ def test_run_with_time_for_one_more_pause_is_unchanged(monkeypatch, pause_second
 
 
 def test_new_leader_keeps_free_only_the_unused_part_of_the_declared_pauses(tmp_path, monkeypatch):
-    """Round 1 claims the declared 7,200 s. Only with those still reserved is an hour too short for the run."""
+    """Rounds 1 and 2 claim the declared 7,200 s. Only with those still reserved is an hour too short for the run."""
     tensors = {"weight": np.zeros(4, np.float32)}
     finish_by = datetime.fromtimestamp(time.time() + 3600, UTC)
     run = RunSettings(rounds=4, local_steps=LOCAL_STEPS, finish_by=finish_by, pause_seconds=7200)
-    claims = iter([1000.0, 6200.0])
+    claims = iter([3000.0, 4200.0])
     create_header = pullpush.ArrayWorker._create_header
     monkeypatch.setattr(
         pullpush.ArrayWorker,
@@ -118,5 +118,5 @@ def test_new_leader_keeps_free_only_the_unused_part_of_the_declared_pauses(tmp_p
                 cluster.processes["coordinator-0"].kill()
                 cluster.start()
         records = client.get_records(1)
-    assert [record.paused_seconds for record in records] == [1000, 7200, 7200, 7200]
+    assert [record.pauses.seconds for record in records] == [3000, 7200, 7200, 7200]
     assert [record.commit.next_local_steps for record in records] == [15, None, None, None]

@@ -81,7 +81,7 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
         "workers": len(statistics.worker_sites),
         "quorum": min((record.quorum for record in statistics.rounds), default=head.quorum),
         "wall_seconds": sum(statistics.round_seconds),
-        "paused_seconds": head.paused_seconds,
+        "paused_seconds": head.pauses.seconds,
         "utilization": statistics.utilization,
         "sync_seconds_median": statistics.get_sync_seconds(0.5),
         "sync_seconds_p99": statistics.get_sync_seconds(0.99),

@@ -156,6 +156,24 @@ class SealedContribution(Struct, frozen=True, array_like=True):
     """The worker's claim of how many of its steps it clipped as outliers."""
 
 
+class PauseTotals(Struct, frozen=True):
+    """The median worker's pauses between its steps, in all rounds so far."""
+
+    seconds: float = 0.0
+    longest_seconds: float = 0.0
+    """Of any one round."""
+    step_count: int = 0
+    """The median worker's steps in the same rounds."""
+
+    def add_round(self, seconds: float, step_count: int) -> "PauseTotals":
+        """Returns the totals after one more round."""
+        longest_seconds = max(self.longest_seconds, round(seconds, 3))
+        return PauseTotals(round(self.seconds + seconds, 3), longest_seconds, self.step_count + step_count)
+
+
+NO_PAUSES = PauseTotals()
+
+
 class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A committed round."""
 
@@ -176,8 +194,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     revocations: tuple[Revocation, ...] = ()
     """Releases up to 0.2.3 stored none, and revoked indices; see `get_revocations`."""
     next_deadline_seconds: float | None = None
-    paused_seconds: float = 0.0
-    """The sum, up to this round, of the median worker's pauses between steps. Releases up to 0.2.3 stored none."""
+    pauses: PauseTotals = NO_PAUSES
+    """Releases up to 0.2.3 stored none."""
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None

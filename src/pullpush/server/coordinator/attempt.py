@@ -77,7 +77,7 @@ class Attempt:
         )
         self._votes.check_inputs()
         schedule_round = self._votes.position_schedule(pace.schedule_round, self.round, config.run.rounds)
-        self._pace = Pace(schedule_round, pace.next_local_steps)
+        self._pace = Pace(schedule_round, pace.next_local_steps, pace.pauses)
         if self._votes.is_calibration:  # The updates are not applied, so the rule neither judges nor remembers them.
             weights = np.full(inputs.squared_norms.shape, 1 / len(workers), np.float32)
             self.rule_result = RuleResult(weights, np.ones(len(workers)), parent.commit.spread, rule_state)
@@ -178,7 +178,7 @@ class Attempt:
             sealed=tuple(sealed),
             refusals={worker: reason for worker, reason in sorted(refusals.items()) if worker not in self.sealed},
             revoked=tuple(sorted(revoked)),
-            paused_seconds=round(self._pace.paused_seconds, 3),
+            pauses=self._pace.pauses,
             next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
         )
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader
-from pullpush.protocol.records import Record
+from pullpush.protocol.records import NO_PAUSES, PauseTotals, Record
 from pullpush.server.coordinator.round_state import estimate_deadline
 
 EXPORT_RESERVE_SECONDS = 5.0
@@ -37,8 +37,8 @@ class Pace:
 
     schedule_round: int
     next_local_steps: int
-    paused_seconds: float = 0.0
-    """The sealed round's `Record.paused_seconds`."""
+    pauses: PauseTotals = NO_PAUSES
+    """Up to the sealed round."""
 
 
 def measure_round_cost(
@@ -65,6 +65,20 @@ def measure_round_cost(
     return RoundCost(step_seconds, max(seconds_between_seals - train_seconds - straggler_seconds, 0.0))
 
 
+def compute_pause_reserve(
+    pause_seconds: float, pauses: PauseTotals, planned_step_count: int, step_seconds: float, available_seconds: float
+) -> float:
+    """Returns the part of `available_seconds` to keep free: what `pauses` have left of the declared `pause_seconds`.
+
+    That total is for `planned_step_count` steps. A run without time for them all keeps only the share of the steps
+    that fit, and one more pause. See journal/wrong-116-periodic-validation.md.
+    """
+    paused_step_seconds = max(pause_seconds / planned_step_count, pauses.seconds / max(pauses.step_count, 1))
+    step_count = max(available_seconds - pauses.longest_seconds, 0) / (step_seconds + paused_step_seconds)
+    expected_seconds = step_count * paused_step_seconds + pauses.longest_seconds
+    return min(max(pause_seconds - pauses.seconds, 0), expected_seconds, available_seconds)
+
+
 def plan_pace(
     *,
     completed_count: int,
@@ -74,12 +88,13 @@ def plan_pace(
     deadline_seconds: float | None,
     seconds_left: float | None,
     costs: Sequence[RoundCost],
-    reserved_seconds: float = 0.0,
+    pause_seconds: float = 0.0,
+    pauses: PauseTotals = NO_PAUSES,
 ) -> Pace:
     """Shortens the rounds of a late run, and skips rounds of its schedule only if the shortest would not fit.
 
     `completed_count` is the schedule's position before the sealed round, and `costs` ends with that round's.
-    `reserved_seconds` is kept free for the planned pauses that are still to come.
+    `pause_seconds` is `run.pause_seconds`, of which `pauses` have been used.
     """
     unchanged = Pace(completed_count + 1, local_steps)
     remaining_count = round_count - completed_count - 1
@@ -89,7 +104,14 @@ def plan_pace(
     recent_costs = costs[-COST_WINDOW_SIZE:]
     step_seconds = max(statistics.median_low(cost.step_seconds for cost in recent_costs), 1e-9)
     overhead_seconds = statistics.median_low(cost.overhead_seconds for cost in recent_costs)
-    available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds - reserved_seconds, 0)
+    available_seconds = max(seconds_left - EXPORT_RESERVE_SECONDS - overhead_seconds, 0)
+    available_seconds -= compute_pause_reserve(
+        pause_seconds,
+        pauses,
+        round_count * local_steps,
+        step_seconds + overhead_seconds / local_steps,
+        available_seconds,
+    )
 
     most_steps = local_steps
     if deadline_seconds is not None:  # A fixed deadline ends a round whatever its steps.
@@ -134,9 +156,12 @@ class Pacer:
         """Returns the pace for an attempt after `parent` whose contributions have `headers`."""
         seconds_between_seals = None if self._previous_sealed_at is None else sealed_at - self._previous_sealed_at
         planned_seconds = config.run.pause_seconds or 0.0
-        reserved_seconds = max(planned_seconds - parent.paused_seconds, 0.0)
+        reserved_seconds = max(planned_seconds - parent.pauses.seconds, 0.0)
         cost = measure_round_cost(headers, seconds_between_seals, collect_seconds, reserved_seconds)
-        paused_seconds = parent.paused_seconds + statistics.median(header.paused_seconds for header in headers)
+        pauses = parent.pauses.add_round(
+            statistics.median(header.paused_seconds for header in headers),
+            statistics.median_low(header.steps for header in headers),
+        )
         self._planned = cost, sealed_at
         pace = plan_pace(
             completed_count=parent.commit.schedule_round,
@@ -146,9 +171,10 @@ class Pacer:
             deadline_seconds=config.run.deadline_seconds,
             seconds_left=config.run.finish_by.timestamp() - time.time() if config.run.finish_by else None,
             costs=[*self._costs, cost],
-            reserved_seconds=max(planned_seconds - paused_seconds, 0.0),
+            pause_seconds=planned_seconds,
+            pauses=pauses,
         )
-        return replace(pace, paused_seconds=paused_seconds)
+        return replace(pace, pauses=pauses)
 
     def close_round(self) -> None:
         """Keeps the cost of the attempt that was planned last, which has committed."""
