@@ -120,5 +120,7 @@ One case is not carried over: a run that is upgraded while it waits after a retu
 - "`init` can record a version after the leader has applied it." Killed in between, it took a later return to the old value for no edit, and reported success. It now stores its intent first.
 - "A final head needs no proof after a move." `resume` can give up a final round, and an existing test showed the difference.
 - "Only a leader needs to refuse a move of a majority." With the replicas up and no leader, a typing error would have taken their majority away, so `init` checks that too.
+- "`init` applied the file" was also printed for edits that no run can apply: a setting of round 0, or an addition to `run.revoked_workers`. Both are refused now.
+- A second operator's `status` and `revoke` asked only the coordinators, and so never learned an address. A standby's refusal is now followed by a request for its list.
 - An etcd member chose its client certificate from the learned list, in which a replaced host has no server.
 - A worker of a local run took a stored list for newer than its cluster file, whose ports `run` had changed. The operator's own file has no revisions, so workers beside it read the versions too.

@@ -1,6 +1,7 @@
 """`init` changes the membership of a started run, and every process learns the result from the servers."""
 
 import contextlib
+import json
 import shutil
 import signal
 import socket
@@ -16,6 +17,7 @@ from pullpush import ArrayWorker, Client, ConfigError
 from pullpush.client.membership import swap_membership
 from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import RefusedError
+from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.local.ports import PortReservations
 from pullpush.protocol import routes
@@ -34,6 +36,7 @@ from tests.cli.test_former_hosts import (
     rename_hosts,
 )
 from tests.cli.test_missing_data_directory import start_server
+from tests.cli.test_stale_servers import save_variant, wait_for_leader
 from tests.cli.test_unlisted_rounds import start_bundle
 
 
@@ -163,7 +166,10 @@ def test_init_applies_an_edit_at_once_or_through_the_bundles_and_refuses_an_inva
             assert "no majority" in run_pullpush("init", path, expected_code=2).stderr
             assert read_files(path.parent) == files
             assert client.get_membership() == membership
+            path.write_text(valid_text.replace("rounds = 9", "rounds = 50"))
+            assert "the run started with 9" in run_pullpush("init", path, expected_code=2).stderr
             path.write_text(valid_text)
+            assert read_files(path.parent) == files | {path: valid_text.encode()}
 
             edit_run(host_directory / "cluster.toml", deadline_seconds=1.0)
             wait_until(lambda: "has an edit that is ignored" in (client.get_status().membership_problem or ""))
@@ -243,6 +249,28 @@ def test_run_that_started_with_etcd_grows_from_one_host_to_three(tmp_path):
         first_host.close()
         assert commit_round(SimpleNamespace(config=Config.load(path))) == 2
         assert list(client.verify())[1] == head
+
+
+def test_operator_with_a_file_from_before_a_move_finds_the_leader_through_a_standby(tmp_path):
+    with start_array_cluster(tmp_path / "run", TENSORS, RunSettings(rounds=9), use_etcd=True) as cluster:
+        path = cluster.config.path
+        old_files = []
+        for name in ("first", "second"):
+            shutil.copytree(path.with_name("credentials"), tmp_path / name / "credentials")
+            old_files.append(shutil.copy(path, tmp_path / name))
+        commit_round(cluster)
+        kill_roles(cluster, "coordinator")
+        moved = replace(cluster.config.servers["coordinator-0"], port=cluster._ports.allocate_port())
+        cluster.config = save_variant(
+            cluster, path.name, servers=tuple((cluster.config.servers | {moved.name: moved}).values())
+        )
+        record_cluster_file(cluster.config)
+        cluster.processes[moved.name].start()
+        wait_for_leader(cluster, lambda status: status.head)
+        cluster.start()
+        with Client(old_files[0]) as client:
+            assert client.get_status().leader == moved.name
+        assert all(json.loads(run_pullpush("status", old_files[1], "--json").stdout)["servers"].values())
 
 
 def test_run_with_new_credentials_takes_the_addresses_and_the_edits_of_its_file(cluster, client, tmp_path):

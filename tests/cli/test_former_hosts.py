@@ -224,7 +224,8 @@ def test_run_that_returns_to_the_operators_file_waits_until_one_resume(tmp_path)
             assert commit_on_every_replica(path, client).round == 3
 
 
-def test_rounds_that_a_replacement_copied_without_a_proof_do_not_count_after_a_second_edit(tmp_path):
+@pytest.mark.parametrize("has_second_edit", [False, True])
+def test_rounds_that_a_replacement_copied_without_a_proof_do_not_count(tmp_path, has_second_edit):
     """LOSS-63"""
     with create_deployment(tmp_path, "127.0.0.2,127.0.0.3,127.0.0.4") as path, start_hosts(path, 4):
         with start_hosts(path, 2, 3) as client:
@@ -237,6 +238,10 @@ def test_rounds_that_a_replacement_copied_without_a_proof_do_not_count_after_a_s
                 return status and "waiting for replica-1, which" in (status.problem or "") and status
 
             wait_until(lambda: (status := read_waiting_status()) and status.head == head)
+            if not has_second_edit:
+                with start_hosts(path, 3):
+                    assert commit_on_every_replica(path, client).commit.parent_hash == head.commit.model_hash
+                return
         rename_hosts(path, "127.0.0.3", "127.0.0.30")
         with start_hosts(path, 20, 30) as client:
             check_waiting(client, "may have rounds on", ["replica-0", "replica-1"])

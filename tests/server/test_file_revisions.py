@@ -239,8 +239,13 @@ def test_edit_is_read_again_after_a_failed_read(config, monkeypatch):
     assert asyncio.run(read_next_config()).worker_count == config.worker_count + 1
 
 
-def test_addition_to_revoked_workers_revokes_nobody(config):
+def test_addition_to_revoked_workers_is_refused_until_the_revocation(config):
     """HANG-101"""
     config = replace_run(config, quorum=4, revoked_workers=(1,))
-    planned = apply_files(start_run(config), config, replace_run(config, quorum=5, revoked_workers=(1, 4)))
+    edited = replace_run(config, quorum=5, revoked_workers=(1, 4))
+    with pytest.raises(RefusedError, match=r"workers \[4\] are not revoked"):
+        apply_files(start_run(config), config, edited)
+    membership = start_run(config)
+    membership = replace(membership, roster=replace(membership.roster, revoked_hosts=("gpu-b",)))
+    planned = apply_files(membership, config, edited)
     assert (planned.revoked_workers, planned.quorum) == ((1,), 5)

@@ -1,11 +1,12 @@
 """The requests with which an operator queries or changes a live run."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Collection
 
 from pullpush.client.reader import RunReader
-from pullpush.concurrency import gather_all, start_task
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all, start_task
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.records import Resumption
@@ -22,17 +23,29 @@ async def call_leader(
     message: Request,
     idle_seconds: float = STATUS_TIMEOUT_SECONDS,
 ) -> Reply:
-    """Sends `message` to every coordinator, and returns the reply of the one that leads."""
-    tasks = [
-        start_task(transport.call(server.name, route, message, idle_seconds=idle_seconds))
-        for server in transport.config.get_servers("coordinator")
-    ]
+    """Sends `message` to every coordinator, and returns the reply of the one that leads.
+
+    A standby knows the leader's address, which may be newer than this process's.
+    """
+    coordinators = transport.config.get_servers("coordinator")
+
+    async def call_coordinator(name: str) -> Reply:
+        try:
+            return await transport.call(name, route, message, idle_seconds=idle_seconds)
+        except UnavailableError as error:
+            if error.__cause__ is None:  # It has answered.
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    await transport.exchange_servers(name)
+            raise
+
     causes = []
-    for finished in asyncio.as_completed(tasks):
+    for finished in asyncio.as_completed([start_task(call_coordinator(server.name)) for server in coordinators]):
         try:
             return await finished
         except UnavailableError as error:
             causes.append(str(error))
+    if transport.config.get_servers("coordinator") != coordinators:
+        return await call_leader(transport, route, message, idle_seconds)
     raise UnavailableError(f"no coordinator leads the run ({'; '.join(sorted(causes))})")
 
 

@@ -9,7 +9,7 @@ from pullpush.errors import ConfigError, RefusedError
 from pullpush.file_versions import FileVersion, get_checksum, remove_listen_address
 from pullpush.protocol.membership import Membership, Pacing
 from pullpush.protocol.replica_view import ReplicaSets
-from pullpush.protocol.roster_changes import plan_edit
+from pullpush.protocol.roster_changes import get_roster, plan_edit
 from pullpush.protocol.server_list import ServerList
 
 OUTDATED_FILE_PROBLEM = (
@@ -40,6 +40,12 @@ def plan_file_change(committed: Membership, versions: Sequence[FileVersion], con
     base_names = {spec.name for spec in base.document.servers} if base else None
     if base:
         proposed = _keep_unedited_settings(committed, Config(base.document, config.path), edited)
+    if unrevoked := _list_unrevoked_additions(committed, base, edited):
+        raise RefusedError(
+            "revocation",
+            f"workers {unrevoked} are not revoked: run.revoked_workers cannot grow once the run has started; remove "
+            "them from it, and use `pullpush revoke`",
+        )
     workers = plan_edit(committed, proposed, config.algorithm)
     changed = replace(
         committed,
@@ -53,6 +59,12 @@ def plan_file_change(committed: Membership, versions: Sequence[FileVersion], con
         file_ids=file_ids,
     )
     return _set_servers(changed, _merge_servers(committed, base_names, edited))
+
+
+def _list_unrevoked_additions(committed: Membership, base: FileVersion | None, edited: Config) -> list[int]:
+    listed_before = (base.document.run.revoked_workers or ()) if base else ()
+    revoked = get_roster(committed).find_revoked_indices(committed.revoked_workers)
+    return sorted(edited.revoked_workers.difference(listed_before, committed.revoked_workers, revoked))
 
 
 def _keep_unedited_settings(committed: Membership, base: Config, edited: Config) -> Membership:

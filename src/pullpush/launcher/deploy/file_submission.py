@@ -86,7 +86,10 @@ async def _submit_versions(config: Config, earlier: list[FileVersion]) -> Submis
     transport = Transport(Config(replace(config.document, servers=servers), config.path), OPERATOR)
     known = transport.known_servers
     try:
-        view = await ReplicaSource(transport).read_view()
+        source = ReplicaSource(transport)
+        view = await source.read_view()
+        if view.newest_head:
+            await _check_fixed_settings(config, source)
         versions = append_version(earlier, config.document, known.config.servers if known.server_list.servers else {})
         head = view.newest_head or _find_stored_head(config)
         _check_versions(config, versions, head, view.find_membership(head), view.ready if view.has_majority() else ())
@@ -102,6 +105,13 @@ async def _submit_versions(config: Config, earlier: list[FileVersion]) -> Submis
     finally:
         await transport.close()
     return _describe_submission(earlier, versions, membership)
+
+
+async def _check_fixed_settings(config: Config, source: ReplicaSource) -> None:
+    """Raises ConfigError if the file changes a setting of round 0, with which a new host's servers would not work."""
+    with contextlib.suppress(*TRANSIENT_ERRORS):
+        if manifest := (await source.read_record(0)).manifest:
+            manifest.check_config(config)
 
 
 async def _call_leader(config: Config, transport: Transport, versions: list[FileVersion]) -> Membership | None:

@@ -9,7 +9,7 @@ from pullpush.server.coordinator.term import Term
 async def store_failure(term: Term, failure: RunFailure) -> None:
     """Returns once the commit log and a majority of the replicas hold `failure`. Raises DeposedError."""
     await term.log.write_failure(term.epoch, failure)
-    await term.replicas.call_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, lambda _: failure)
+    await term.replicas.store_on_majority(term.get_replica_sets(term.membership), routes.SET_FAILURE, failure)
 
 
 async def recover_failure(term: Term, view: ReplicaView) -> RunFailure | None:

@@ -113,7 +113,7 @@ class RosterKeeper:
             await asyncio.shield(start_task(self._store_revocations(new_hosts)))  # The caller may disconnect.
         replicas = ReplicaGroup(term.service.transport)  # So that these calls do not queue with those of the round.
         replica_sets = term.get_replica_sets(term.membership)
-        await replicas.call_majority(replica_sets, routes.ADD_REVOKED, lambda _: term.run.revocations)
+        await replicas.store_on_majority(replica_sets, routes.ADD_REVOKED, term.run.revocations)
         await self._update_membership()
 
     def add_revocations(self, revocations: Set[Revocation]) -> None:

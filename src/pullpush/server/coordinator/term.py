@@ -55,7 +55,7 @@ class Term:
 
     async def start(self, membership: Membership) -> None:
         """Commits the membership that the recovery found. It supersedes what a predecessor left on a minority."""
-        await self._store_membership(membership, ReplicaSets.from_record(self.run.head, self.config))
+        await self._store_membership(membership, self.replicas, ReplicaSets.from_record(self.run.head, self.config))
 
     def end(self) -> None:
         """Makes every `change_membership` raise UnavailableError. One that was writing may still take effect."""
@@ -88,18 +88,19 @@ class Term:
             changed = replace(change(current), generation=max(current.generation, generation, self.run.generation))
             if changed != current or known_list.get_rank() > ServerList.from_membership(current).get_rank():
                 changed = replace(changed, version=max(current.version, version) + 1)
+                replicas = ReplicaGroup(self.service.transport)  # So that these calls do not queue with the round's.
+                replica_sets = ReplicaSets.from_names(self.run.membership.replicas, self.voters)
                 try:
-                    await self._store_membership(
-                        changed, ReplicaSets.from_names(self.run.membership.replicas, self.voters)
-                    )
+                    await self._store_membership(changed, replicas, replica_sets)
                 except DeposedError as error:
                     self.has_ended = True  # Another value with the same ballot and version would have no order.
                     raise UnavailableError(str(error)) from None
             return self.membership
 
-    async def _store_membership(self, membership: Membership, replica_sets: ReplicaSets) -> None:
+    async def _store_membership(
+        self, membership: Membership, replicas: ReplicaGroup, replica_sets: ReplicaSets
+    ) -> None:
         accepted = AcceptedMembership(self.run.generation, self.replicas.ballot, membership)
-        replicas = ReplicaGroup(self.service.transport)  # So that these calls do not queue with those of the round.
         await replicas.store_on_majority(replica_sets, routes.SET_MEMBERSHIP, accepted)
         self.membership = self.service.membership_config.membership = membership
         self.shard_checksum = membership.compute_shard_checksum()

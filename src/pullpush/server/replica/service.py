@@ -148,10 +148,10 @@ class Replica(Service):
         _logger.warning("the operator resumes the run from round %d", max(resumption.last_round, 0))
         return True
 
-    async def _handle_add_revoked(self, call: Call, workers: frozenset[Revocation]) -> bool:
+    async def _handle_add_revoked(self, call: Call, workers: frozenset[Revocation]) -> Acknowledgement:
         await self._require_ready(None)
         await self._state.add_decisions(workers, NO_RESUMPTION)
-        return True
+        return self._create_acknowledgement()
 
     async def _handle_restore_revoked(self, call: Call, workers: frozenset[Revocation]) -> bool:
         await self._state.add_decisions(workers, NO_RESUMPTION)
@@ -167,10 +167,10 @@ class Replica(Service):
         await self._state.accept_membership(accepted)
         return self._create_acknowledgement()
 
-    async def _handle_set_failure(self, call: Call, failure: RunFailure) -> bool:
+    async def _handle_set_failure(self, call: Call, failure: RunFailure) -> Acknowledgement:
         await self._require_ready(None)
         await self._state.adopt_failure(failure)
-        return True
+        return self._create_acknowledgement()
 
     async def _handle_add_timings(self, call: Call, timings: RoundTimings) -> bool:
         self._store.append_timings(timings)
