@@ -92,7 +92,16 @@ Measured on one machine, once each, with a network namespace per host, three ser
 | Five hosts preempted and replaced, then a site lost | The longest round took 4.1 s. |
 | Two hosts preempted at once, and replaced at new addresses | It waits. `resume` took 3 s, and the next commit 3.8 s more. |
 
-A new leader makes two passes for its promise, one more read and two passes for the write-back. Their effect on the failover time was not measured by itself.
+A new leader makes two passes for its promise, one more read and two passes for the write-back. Measured on one machine with one worker, 300 parameters and etcd, in three alternating runs of six kills of the leader each.
+The new side has all other changes of the release too.
+
+| | Revision 744cd1b | With the membership |
+|---|---|---|
+| From the kill to the next commit, median, s | 0.36, 0.30, 0.28 | 0.33, 0.34, 0.37 |
+| The same, longest | 0.47 | 0.55 |
+| A round, median, ms | 31.6, 28.6, 26.7 | 30.9, 31.8, 29.2 |
+
+Between sites, those five exchanges cost five round trips.
 
 ## What it cannot do
 
@@ -106,6 +115,7 @@ A new leader makes two passes for its promise, one more read and two passes for 
 - **The commit log's kind is fixed at round 0.** Growing from SQLite to etcd had given two leaders ([HANG-53](hang-53-etcd-added-to-sqlite.md)) and lost rounds ([LOSS-26](loss-26-sqlite-beside-etcd.md), [LOSS-30](loss-30-unlisted-rounds.md)). A one-host run that lists etcd
   members from the start can still grow. Stored runs that have grown resume, so the guard of LOSS-26 stays for their old bundles.
 - An edit by hand of a bundle's file changes nothing, and `status` says so. A run on 127.0.0.1 still takes edits of its own file, since it needs no bundles.
+- An appended worker is in the membership as soon as `init` returns, so deleting its entry again is refused, where it used to pass until the bundles were copied. `drain` takes it out of use.
 - A run whose replica hosts all changed before its start needs `resume --round 0` even if the former hosts still answer. `/stored-replicas`, which asked them, is gone.
 
 ## Migration
