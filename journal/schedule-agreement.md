@@ -23,7 +23,7 @@ that follows it. A function gives the factor from the position alone, so the fil
 ## The start marker
 
 A rate that lies on the schedule within round 1 is either an optimizer's checkpoint or a rate that the script has lowered. A marker file said whether this host had begun round 1, so a new host refused a valid checkpoint, and the
-old host took a lowered rate for one. The fact belongs in the checkpoint: each parameter group now has the entry `pullpush_schedule_round`, which `state_dict` saves. A checkpoint from round 1 of an earlier release lacks it, and is refused until round 1 has committed.
+old host took a lowered rate for one. The fact belongs in the checkpoint: a hook of `state_dict` adds the entry `pullpush_schedule_round` to each group. I first kept it in the live groups, where each new value recompiled a compiled step. A checkpoint from round 1 of an earlier release lacks it, and is refused until round 1 has committed.
 
 ## The peak rate
 

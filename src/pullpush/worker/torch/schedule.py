@@ -38,7 +38,7 @@ _MAX_MISSING_CALL_FRACTION = 0.02
 """A loop may leave out `scheduler.step()` whenever a gradient scaler changes its scale."""
 _UNITS: tuple[SchedulerUnit | None, ...] = None, "round", "step"
 _ROUND_KEY = "pullpush_schedule_round"
-"""An entry of each parameter group, so that an optimizer's checkpoint states the round in which it was saved."""
+"""States the round in each group of an optimizer's checkpoint. A live entry would recompile a compiled step."""
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
 
 
@@ -87,6 +87,7 @@ class Schedule:
         self._description: list[str] | None = None
         self._options: list[dict[str, float]] = []
         self._scheduler_class: Any = type(scheduler)
+        self._hook = optimizer.register_state_dict_post_hook(lambda _, state: self._mark_groups(state["param_groups"]))
         if scheduler:
             # An instance attribute would end up in the scheduler's state dict, so `step` is replaced in a subclass.
             base_class = self._scheduler_class
@@ -98,6 +99,8 @@ class Schedule:
 
     def close(self) -> None:
         """Restores the scheduler's own `step` method."""
+        self._hook.remove()
+        self._mark_groups(self._optimizer.param_groups)
         if self._scheduler:
             self._scheduler.__class__ = self._scheduler_class
 
@@ -148,8 +151,6 @@ class Schedule:
             if position < self._position and self._unit:
                 self._rewind_scheduler(self._scheduler, position)
             self._advance_scheduler(position)
-        for group in self._optimizer.param_groups:
-            group[_ROUND_KEY] = schedule_round
         self._save_round_state(self._scheduler)
         self._record_rates()
         group = self._optimizer.param_groups[0]
@@ -229,6 +230,11 @@ class Schedule:
         if self._scheduler and self._unit == "step":
             self._advance_scheduler(self._schedule_round * self._local_steps + step_count)
         self._record_rates()
+
+    def _mark_groups(self, groups: list[dict[str, Any]]) -> None:
+        if self._scheduler and self._options:  # A round has begun.
+            for group in groups:
+                group[_ROUND_KEY] = self._schedule_round
 
     def _adopt_rates(self, scheduler: LRScheduler, schedule_round: int) -> None:
         """Undoes the decay in an optimizer's checkpoint of this run, but keeps rates that the script has assigned."""
