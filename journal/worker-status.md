@@ -30,6 +30,10 @@ A `ConfigError` is recorded where it leaves pullpush: in the constructors, the r
 
 A script that crashes in the last round, without the final model, still gives 0: losing a worker is what the run tolerates.
 
+The cross-test found three holes. Repeating the command after 10, or after SIGTERM during post-processing, gave 0 and ran no script; `launch.json` now keeps the outcome, and the scripts run
+again, so post-processing happens at least once. A log rotation that removed the status file turned a failure into 0; a failure without a status now gives 10 once the run has finished. And a script that blocked
+between `Worker(...)` and its loop passed for post-processing, and kept `run` alive.
+
 An early exit also counts if the others finish the run. Asking whether the run had finished by the time of the exit would make the code depend on a
 race, and the script would go on to save a model that is not the final one.
 

@@ -45,6 +45,11 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_shard_empty: bool = False
     """Whether `config_error` is from an EmptyShardError."""
 
+    @property
+    def is_before_loop(self) -> bool:
+        """Whether the script is in its own code, and has yet to train."""
+        return self.phase == "starting" or (self.phase == "idle" and not self.has_stepped)
+
     @classmethod
     def read(cls, file: BinaryIO) -> "WorkerStatus":
         """Raises OSError, or ValueError if a write was in progress."""

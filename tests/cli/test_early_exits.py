@@ -51,6 +51,7 @@ def test_local_run_exports_its_model_and_reports_an_early_exit(tmp_path, options
     options = ["--workers", 2, "--quorum", 1, "--rounds", 1, "--no-etcd", "--output-directory", tmp_path, *options]
     result = run_pullpush("run", *options, sys.executable, "-c", LEAVING_SCRIPT, "pass", expected_code=expected_code)
     assert "Model:" in result.stdout and (tmp_path / "model.safetensors").exists()
+    run_pullpush("run", *options, sys.executable, "-c", LEAVING_SCRIPT, "pass", expected_code=expected_code)
 
 
 def test_wrapper_that_hides_the_status_file_is_no_early_exit(tmp_path):

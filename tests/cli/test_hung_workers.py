@@ -124,7 +124,7 @@ def test_time_in_which_the_launcher_was_suspended_does_not_count(monkeypatch):
     [
         None,
         WorkerStatus(),
-        WorkerStatus(pid=1, phase="idle"),
+        WorkerStatus(pid=1, phase="idle", has_stepped=True),
         WorkerStatus(pid=1, phase="closed"),
         WorkerStatus(pid=1, phase="training", has_final_model=True),
     ],
@@ -133,7 +133,8 @@ def test_script_outside_of_its_loop_has_no_timeout(monkeypatch, status):
     assert list_kill_times(monkeypatch, status, timeout_seconds=1, is_finished=True) == []
 
 
-def test_start_up_has_a_timeout_only_after_the_run_has_finished(monkeypatch):
-    status = WorkerStatus(pid=1, phase="starting")
+@pytest.mark.parametrize("phase", ["starting", "idle"])
+def test_start_up_has_a_timeout_only_after_the_run_has_finished(monkeypatch, phase):
+    status = WorkerStatus(pid=1, phase=phase)
     assert list_kill_times(monkeypatch, status, timeout_seconds=1) == []
     assert list_kill_times(monkeypatch, status, timeout_seconds=1, is_finished=True)[0] == pytest.approx(1800, abs=5)

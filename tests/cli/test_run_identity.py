@@ -77,13 +77,14 @@ def test_corrected_script_does_not_resume_from_the_initial_model_of_the_refused_
 
 
 def test_run_that_was_interrupted_before_its_export_is_exported_by_the_same_command(tmp_path):
-    write_script(tmp_path, exit_seconds=600)
+    write_script(tmp_path, exit_seconds='0 if __import__("os").path.exists("stopped") else 600')
     with start_pullpush(*RUN_ARGUMENTS, cwd=tmp_path) as launcher:
         directory = wait_until(lambda: next(tmp_path.glob("runs/*"), None))
         wait_for_stored_round(directory, 3)
         launcher.send_signal(signal.SIGTERM)
         assert launcher.wait() == 143
-    run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path)
+    (tmp_path / "stopped").touch()
+    assert "they are started again" in run_pullpush(*RUN_ARGUMENTS, cwd=tmp_path).stderr
     assert list(tmp_path.glob("runs/*/model.safetensors")) == [directory / "model.safetensors"]
 
 

@@ -1,6 +1,7 @@
 """A launcher waits for what a script does after its loop, even without servers, and reports a failure."""
 
 import contextlib
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -137,3 +138,17 @@ def test_local_run_exports_its_model_and_reports_failed_post_processing(tmp_path
     result = run_pullpush("run", *options, sys.executable, "-c", script, tmp_path / "result", expected_code=10)
     assert "after it had the final model" in result.stderr and "Model:" in result.stdout
     assert (tmp_path / "result").read_text() == "finished" and not (tmp_path / "failure.txt").exists()
+
+
+def test_repeated_run_succeeds_only_once_its_post_processing_has(tmp_path):
+    script = "import os; exec(os.environ['BEFORE'])" + SCRIPT.partition("is_restart")[0] + "exec(os.environ['AFTER'])"
+    options = ["--workers", 1, "--rounds", 1, "--no-etcd", "--resume", "--output-directory", tmp_path]
+    arguments = ["run", *options, sys.executable, "-c", script, tmp_path / "result"]
+    for before, after, expected_code in [
+        ("", "os.unlink(os.environ['PULLPUSH_STATUS_FILE']); sys.exit(1)", 10),
+        ("1 / 0", "", 10),
+        ("", "path.write_text('saved')", 0),
+        ("", "path.write_text('repeated')", 0),
+    ]:
+        run_pullpush(*arguments, env=os.environ | {"BEFORE": before, "AFTER": after}, expected_code=expected_code)
+    assert (tmp_path / "result").read_text() == "saved"

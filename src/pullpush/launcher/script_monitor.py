@@ -92,8 +92,13 @@ class ScriptMonitor:
         self._ended_processes.update(processes)
         stop_processes(processes)
 
-    def find_exit_error(self, *, is_run_finished: bool) -> EarlyExitError | PostProcessingError | None:
-        """Returns what the launcher must report once all scripts have exited."""
+    def find_exit_error(
+        self, *, is_run_finished: bool, is_repetition: bool = False
+    ) -> EarlyExitError | PostProcessingError | None:
+        """Returns what the launcher must report once all scripts have exited.
+
+        `is_repetition` is whether they were started only to complete their work after the final model.
+        """
         early_exit_names = []
         for process, status in self.read_statuses().items():
             if process in self._ended_processes:
@@ -102,11 +107,10 @@ class ScriptMonitor:
             has_final_model = is_run_finished and (status is None or status.has_final_model)
             if not (exit_code := process.get_exit_code()):
                 early_exit_names += [] if has_final_model else [process.name]
-            elif has_final_model and status:
-                return PostProcessingError(
-                    f"the run has finished, but {process.name} {describe_exit(exit_code)} after it had the final "
-                    f"model\n{process.read_log_tail()}".strip()
-                )
+            elif has_final_model or is_repetition:
+                detail = " after it had the final model" if status and status.has_final_model else ""
+                problem = f"the run has finished, but {process.name} {describe_exit(exit_code)}{detail}"
+                return PostProcessingError(f"{problem}\n{process.read_log_tail()}".strip())
         if early_exit_names and not self._policy.allow_early_exit:
             others = f" and {len(early_exit_names) - 1} more" if len(early_exit_names) > 1 else ""
             return EarlyExitError(
@@ -120,4 +124,4 @@ def _is_heartbeat_expected(status: WorkerStatus, is_run_finished: bool) -> bool:
     """Post-processing has no timeout. Start-up has one only after the run's end, when nothing else would end it."""
     if status.has_final_model:
         return False
-    return status.phase in ("training", "waiting") or (is_run_finished and status.phase == "starting")
+    return status.phase in ("training", "waiting") or (is_run_finished and status.is_before_loop)

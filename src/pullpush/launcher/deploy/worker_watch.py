@@ -11,7 +11,7 @@ from pullpush.launcher.script_monitor import ScriptMonitor, ScriptPolicy
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.logs import log_event
 from pullpush.transport.credentials import find_worker_identity
-from pullpush.worker_status import HEARTBEAT_SECONDS
+from pullpush.worker_status import HEARTBEAT_SECONDS, WorkerStatus
 
 
 class WorkerWatch:
@@ -141,11 +141,14 @@ class WorkerWatch:
         statuses = self._scripts.read_statuses()
         # Beside a copy that has the final model, a script in its own code is known to need the servers later.
         is_any_final = any(status and status.has_final_model for status in statuses.values())
-        phases = ("starting", "waiting", "training") if is_any_final else ("waiting",)
+
+        def needs_servers(status: WorkerStatus) -> bool:
+            return status.phase == "waiting" or (is_any_final and (status.phase == "training" or status.is_before_loop))
+
         return [
             process
             for process, status in statuses.items()
-            if process.is_running and status and not status.has_final_model and status.phase in phases
+            if process.is_running and status and not status.has_final_model and needs_servers(status)
         ]
 
     def _end_stragglers(self) -> None:

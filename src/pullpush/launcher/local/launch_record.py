@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from os.path import isfile
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -27,6 +27,8 @@ class LaunchRecord(Struct, frozen=True, kw_only=True):
     """Whether a launch has trained since the output files were last written."""
     is_export_final: bool | None = None
     """Whether the last export was of the final round. Earlier releases recorded that only in summary.json."""
+    script_outcome: Literal["pending", "early-exit"] | None = None
+    """`pending` until the scripts of `run` have completed their work after the final model."""
     has_trained: bool = False
     """Whether a launch has seen round 1 committed. An empty data directory then does not mean a new run."""
     head_position: tuple[int, int] | None = None

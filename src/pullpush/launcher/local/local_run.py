@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from pullpush.client import Client
 from pullpush.config import CLUSTER_FILE_NAME, Config
-from pullpush.errors import ConfigError, PullPushError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, EarlyExitError, PullPushError, RunFailedError, UnavailableError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
@@ -116,16 +116,21 @@ class LocalRun:
 
         `processes` is one per worker, or a single one that runs them all. `create_process` gives that of a spare.
         """
-        if not self._prepare_training():
+        is_finished = not self._prepare_training()
+        if is_finished and self._record.script_outcome != "pending":
             processes = []
-        workers = LocalWorkers(self.config, processes, create_process, policy, self.cluster.log_directory)
+        elif is_finished:
+            print_message("Its scripts did not complete their work after the final model, so they are started again")
+        workers = LocalWorkers(self.config, processes, create_process, policy, self.config.resolve_path("status"))
         remove_failure_file(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             clear_stored_failure(self.config)
             workers.start()
             with EvaluatorProcess(self.config, evaluator_command) as evaluator:
-                return self._supervise(workers, evaluator, extra_summary_fields)
+                summary = self._supervise(workers, evaluator, extra_summary_fields)
+            error = self._settle_scripts(workers, policy, is_repetition=is_finished) if summary["is_final"] else None
+            return RunResult(summary, error)
         except RunFailedError:
             with contextlib.suppress(UnavailableError), Client(self.config, timeout_seconds=5) as client:
                 write_rounds_file(self.config.path.parent, client.get_records(1))
@@ -149,8 +154,20 @@ class LocalRun:
             print_message(f"This run finished earlier; {_NEW_RUN_ADVICE}")
             return False
         input_hashes = self._record.input_hashes | compute_input_hashes(self._record.options)
-        self._save_record(input_hashes=input_hashes, is_export_pending=True)
+        script_outcome = "pending" if "command" in self._record.options else None
+        self._save_record(input_hashes=input_hashes, is_export_pending=True, script_outcome=script_outcome)
         return True
+
+    def _settle_scripts(self, workers: LocalWorkers, policy: ScriptPolicy, is_repetition: bool) -> PullPushError | None:
+        """Returns the scripts' error, and stores their outcome, so that repeating the command does not hide it."""
+        if self._record.script_outcome == "early-exit" and not policy.allow_early_exit:
+            return EarlyExitError(
+                "a script exited before the final model in an earlier launch; pass --allow-early-exit to accept that"
+            )
+        error = workers.scripts.find_exit_error(is_run_finished=True, is_repetition=is_repetition)
+        if error is None or isinstance(error, EarlyExitError):
+            self._save_record(script_outcome="early-exit" if error else None)
+        return error
 
     def _save_record(self, **changes: Any) -> None:
         self._record = replace(self._record, **changes)
@@ -163,7 +180,7 @@ class LocalRun:
 
     def _supervise(
         self, workers: LocalWorkers, evaluator: EvaluatorProcess, extra_summary_fields: dict[str, Any]
-    ) -> RunResult:
+    ) -> dict[str, Any]:
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
 
@@ -207,11 +224,11 @@ class LocalRun:
                 )
             self._save_record(is_export_pending=False, is_export_final=summary["is_final"])
             if not monitor.is_final:
-                return RunResult(summary, None)
+                return summary
             if not workers.supervisor.is_finished:
                 print_message("The model is exported; waiting for the scripts to exit")
             wait_for_workers(math.inf)
-        return RunResult(summary, workers.scripts.find_exit_error(is_run_finished=True))
+        return summary
 
     def _check_servers(self, servers: Supervisor, head: Record | None) -> None:
         """Raises CrashLoopError if too few servers of a role remain. The replicas that count are those of `head`."""

@@ -27,11 +27,11 @@ class LocalWorkers:
         processes: Sequence[ManagedProcess],
         create_process: ProcessFactory,
         policy: ScriptPolicy,
-        log_directory: Path,
+        status_directory: Path,
     ) -> None:
         self._config = config
         self._create_process = create_process
-        self._log_directory = log_directory
+        self._status_directory = status_directory
         self._processes = {process.name: process for process in processes}
         is_shared = bool(processes) and processes[0].name != get_worker_name(0)
         self._shared_name = processes[0].name if is_shared else None
@@ -55,7 +55,7 @@ class LocalWorkers:
     def start(self) -> None:
         """Starts the processes."""
         for process in self._processes.values():
-            process.attach_status_file(self._log_directory)
+            process.attach_status_file(self._status_directory)
             process.start()
 
     def close(self) -> None:
@@ -100,7 +100,7 @@ class LocalWorkers:
                 if previous := self._processes.get(process.name):
                     stop_processes([previous])
                 print_message(f"Starting {process.name} on {host}")
-                process.attach_status_file(self._log_directory)
+                process.attach_status_file(self._status_directory)
                 self._processes[process.name], self._names[index] = process, process.name
                 self._empty_shard_names.discard(process.name)
                 self.scripts.add_process(process)
