@@ -6,7 +6,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -66,6 +65,7 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     assert list_files(bundles / "127.0.0.3") == {
         *("cluster.toml", "initial.safetensors", "ca.pem", "etcd-ca.pem", "log-client.pem", "sketch.seed"),
         "run.id",
+        "versions",
         "host.name",
         *(f"{role}-{role}-1.pem" for role in ("coordinator", "aggregator", "replica", "etcd")),
     }
@@ -79,10 +79,13 @@ def test_bundles_hold_only_what_their_host_needs_and_follow_edits(init_arguments
     run_pullpush("init", cluster_file)
     assert list_files(bundles / "gpu-d") == {"cluster.toml", "host.name", "ca.pem", "host-gpu-d.pem"}
     document = Config.load(cluster_file).document
-    expected_document = msgspec.structs.replace(document, run=msgspec.structs.replace(document.run, revision=2))
+    servers = [
+        replace(spec, revision=1, move_count=1) if spec.host == "127.0.0.5" else spec for spec in document.servers
+    ]
+    expected_document = replace(document, run=replace(document.run, revision=2), servers=tuple(servers))
     assert Config.load(bundles / "gpu-a" / "cluster.toml").document == expected_document
     changed_names = {name for name in issued if (credentials / name).read_bytes() != issued[name]}
-    assert changed_names == {"etcd-etcd-2.pem", "revision.json"}
+    assert changed_names == {"etcd-etcd-2.pem", "revision.json", "versions"}
     assert "127.0.0.5" in str(load_certificate(bundles / "127.0.0.5" / "credentials" / "etcd-etcd-2.pem").extensions)
     assert "has no ca.key" in run_pullpush("init", bundles / "127.0.0.2" / "cluster.toml", expected_code=2).stderr
 
@@ -217,6 +220,7 @@ def test_workers_stop_when_the_run_is_stalled_after_its_deadline(single_host_fil
     single_host_file.write_text(
         single_host_file.read_text().replace("[run]", "[run]\nfinish_by = 2020-01-01T00:00:00Z")
     )
+    run_pullpush("init", single_host_file)
     with pytest.raises(OverdueError, match="no round was committed"):
         run_workers(Config.load(single_host_file), WORKER_HOSTS[0], SCRIPT)
 
