@@ -1,5 +1,6 @@
 """A warm start keeps the model's function, and commits buffers that fit the fleet's data."""
 
+import collections
 import copy
 import itertools
 
@@ -12,7 +13,7 @@ from torch import nn
 from harness.torch_training import PLAIN_AVERAGE, read_records, read_state_dict, run_workers, start_cluster
 from pullpush import Worker
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.errors import ConfigError, RunFailedError
+from pullpush.errors import ConfigError
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from tests.pytorch.batch_norm_rounds import create_round, run_round
 
@@ -85,14 +86,31 @@ def test_export_whose_buffers_have_drifted_keeps_its_function_and_loses_the_drif
     model, records = train_night(tmp_path, backbone, shards, algorithm=AlgorithmSettings(outer_momentum=0.9))
     assert_same_function(model, backbone, torch.cat(shards))
     assert_buffers_fit(model, torch.cat(shards))
-    assert [record.commit.rebased_layers for record in records] == [tuple((i, 1e-5) for i in ALL_LAYERS), None, None]
+    assert [record.commit.rebased_layers for record in records] == [
+        tuple((i, 1e-5) for i in ALL_LAYERS),
+        None,
+        None,
+        None,
+    ]
 
 
-@pytest.mark.parametrize(("round_count", "expected"), [(1, [1]), (2, [1, 2]), (5, [0, 1, 2, 4, 5])])
-def test_calibration_round_takes_the_place_of_the_schedules_last_round_but_one(tmp_path, round_count, expected):
-    _, records = train_night(tmp_path, create_backbone(), [IMAGES[:8]], rounds=round_count)
-    assert [record.commit.schedule_round for record in records] == expected
-    assert (records[0].commit.rebased_layers is None) == (round_count == 1)
+@pytest.mark.parametrize(
+    ("round_count", "local_steps", "expected_positions", "expected_steps"),
+    [(1, 20, [0, 1], [4, 16]), (3, 20, [0, 1, 2, 3], [4, 20, 20, 16]), (4, 1, [0, 1, 3, 4], [1, 1, 1, 1])],
+)
+def test_calibration_round_takes_its_steps_from_the_end_of_the_schedule(
+    tmp_path, round_count, local_steps, expected_positions, expected_steps
+):
+    step_counts = collections.Counter()
+
+    def forward(model, inputs, worker):
+        step_counts[worker.round.number] += 1
+        return model(inputs)
+
+    options = {"rounds": round_count, "local_steps": local_steps, "forward": forward}
+    _, records = train_night(tmp_path, create_backbone(), [IMAGES[:8]], **options)
+    assert [record.commit.schedule_round for record in records] == expected_positions
+    assert list(step_counts.values()) == expected_steps
 
 
 @pytest.mark.parametrize("start", [None, "reset"])
@@ -121,12 +139,13 @@ def test_calibration_round_applies_no_update_and_has_a_length_that_no_deadline_c
     def corrupt_first_update(arrays):
         arrays.parameters[:] += arrays.verified_commit.round == 0
 
-    options = {"local_steps": 200, "min_local_steps": 1, "deadline_seconds": 1e-3, "rounds": 2}
+    options = {"local_steps": 200, "min_local_steps": 1, "deadline_seconds": 1e-3, "rounds": 1}
     model, records = train_night(
         tmp_path, create_backbone(), [IMAGES[:8]], on_round_end=corrupt_first_update, **options
     )
     assert_same_function(model, create_backbone(), IMAGES)
-    assert records[0].sealed[0].steps == 32 > records[1].sealed[0].steps
+    assert records[0].sealed[0].steps == 32
+    assert records[1].sealed[0].steps < 100
 
 
 class ShiftedGainBatchNorm(nn.BatchNorm2d):
@@ -155,21 +174,23 @@ def test_round_that_unfreezes_a_backbone_is_a_calibration_round(tmp_path):
     backbone[2][1].running_var /= 9
     options = {"rounds": 4, "forward": lambda model, inputs, worker: model.train(worker.round.number > 2)(inputs)}
     model, records = train_night(tmp_path, backbone, [IMAGES], **options)
-    assert [bool(record.commit.rebased_layers) for record in records] == [False, False, True, False]
+    assert [bool(record.commit.rebased_layers) for record in records] == [False, False, True, False, False]
     assert_same_function(model, backbone, IMAGES)
     assert_buffers_fit(model, IMAGES)
 
 
-def test_backbone_that_is_unfrozen_inside_a_round_on_another_input_range_is_refused(tmp_path):
+@pytest.mark.parametrize("first_step", [0, 2])
+def test_backbone_that_is_unfrozen_on_another_input_range_is_measured_anew(tmp_path, first_step):
     """WRONG-114. The head's layer has trained from the first step, but is not the first layer."""
-    model = nn.Sequential(create_backbone(), nn.BatchNorm2d(16))
+    initial = nn.Sequential(create_backbone(), nn.BatchNorm2d(16))
 
     def forward(model, inputs, worker):
-        model[0].train(worker.round.number > 1 and worker.step_count > 1)
+        model[0].train((worker.round.number, worker.step_count) >= (2, first_step))
         return model(inputs)
 
-    with pytest.raises(RunFailedError, match=r"round 2: the buffers of BatchNorm layer '0\.0\.1' do not fit"):
-        train_night(tmp_path, model, [UNIT_IMAGES], forward=forward)
+    model, records = train_night(tmp_path, initial, [UNIT_IMAGES], forward=forward)
+    assert [record.commit.batch_norm.start for record in records[:2]] == [None, "reset"]
+    torch.testing.assert_close(model[0].eval()(UNIT_IMAGES), initial[0].train()(UNIT_IMAGES), rtol=0.05, atol=0.1)
 
 
 @torch.no_grad()

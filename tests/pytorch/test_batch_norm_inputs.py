@@ -210,3 +210,21 @@ def test_restarted_worker_keeps_an_offset_that_is_small_or_of_the_data_itself(is
     statistics.begin_round(5, np.array([[50], [1.0]]), 0.1)
     statistics.record(1, np.array([[50 + offset], [1.0]]), batch_counts=1)
     assert statistics.compute_coefficients()[2, 0] == pytest.approx(offset, rel=1e-3)
+
+
+def test_training_computes_the_committed_function_although_its_variance_omits_that_between_workers():
+    """WRONG-32. A cold start commits the variance within a worker, which is then the unit of the offsets too."""
+    means = -5.0, 0.0, 5.0
+    workers = [FleetStatistics([1], [1e-5], local_steps=1) for _ in means]
+    buffers = np.array([[0.0], [1.0]])
+    for round_number in range(1, 30):
+        for worker, mean in zip(workers, means, strict=True):
+            worker.begin_round(round_number, buffers, 0.1)
+            worker.record(1, np.array([[mean], [2.0]]), batch_counts=1)
+        buffers = np.median([worker.finish_round(0) for worker in workers], axis=0)
+    for worker, mean in zip(workers, means, strict=True):
+        worker.begin_round(30, buffers, 0.1)
+        batch_scale, input_scale, shift = worker.compute_coefficients()[:, 0]
+        inputs = mean + 2**0.5 * np.array([-1, 1])
+        expected = (inputs - buffers[0]) / np.sqrt(buffers[1])
+        assert batch_scale * np.array([-1, 1]) + input_scale * inputs + shift == pytest.approx(expected, abs=0.01)

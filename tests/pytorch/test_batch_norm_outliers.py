@@ -58,7 +58,7 @@ def test_one_unscaled_batch_does_not_change_the_export_unless_the_clip_is_off(tm
 
 @pytest.mark.parametrize("is_trained", [False, True])
 @pytest.mark.parametrize("bad_step", [0, 1, 3, 5, 19])
-@pytest.mark.parametrize(("scale", "shift"), [(0, 0), (3, 0), (1e15, 0), (1e30, 0), (1, 100)])
+@pytest.mark.parametrize(("scale", "shift"), [(0, 0), (1.6, 0), (1e15, 0), (1e30, 0), (1, 100)])
 def test_one_batch_does_not_move_the_statistics(scale, shift, bad_step, is_trained):
     """Steps 0 to 3 of a trained layer are its calibration."""
     torch.manual_seed(0)

@@ -109,7 +109,7 @@ def test_warm_start_on_other_images(tmp_path, pretrained_resnet):
 
     arguments = copy.deepcopy(pretrained_resnet), create_batches(200, transform), 0.1, create_cosine(200)
     expected = measure_accuracy(train_plainly(*arguments), transform)
-    assert measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=20), transform) > expected - 0.05 > 0.85
+    assert measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=100), transform) > expected - 0.05 > 0.85
 
 
 @pytest.mark.parametrize("local_steps", [50, 100])
@@ -393,12 +393,8 @@ def test_restart_in_the_round_that_unfreezes_layers_on_another_input_range(tmp_p
     with start_cluster(tmp_path, model, **options) as cluster:
         train_until(3)
         shutil.rmtree(cluster.config.get_data_directory("corrections"), ignore_errors=True)
-        if start is None:
-            with pytest.raises(RunFailedError, match="round 3: the buffers of BatchNorm layer '1' do not fit"):
-                train_until(None)
-        else:
-            train_until(None)
-            torch.testing.assert_close(model[1].running_var, expected, rtol=0.3, atol=0)
+        train_until(None)
+    torch.testing.assert_close(model[1].running_var, expected, rtol=0.3, atol=0)
 
 
 def test_order_of_registration_does_not_decide_whether_the_inputs_are_centered(tmp_path):

@@ -19,9 +19,9 @@ def create_layer_specs(name, dtype="float32", size=3000):
     return [*(TensorSpec(f"{name}.{kind}", "float32", (size,)) for kind in ("weight", "bias")), *buffers]
 
 
-def create_votes(reports, state=FIRST_STATE):
+def create_votes(reports, state=FIRST_STATE, has_trained=False):
     layers = list_layers([*create_layer_specs("a"), *create_layer_specs("b")])
-    return BatchNormVotes(layers, state, dict(enumerate(reports)), len(reports) // 10)
+    return BatchNormVotes(layers, state, dict(enumerate(reports)), len(reports) // 10, has_trained)
 
 
 def reduce_buffers(reports, values, dtype="float32"):
@@ -107,13 +107,13 @@ def report_sample(mean, deviation):
 def test_misfit_is_refused_unless_the_start_is_stated(mean, deviation):
     reports = [report_sample(mean, deviation)] * 3
     with pytest.raises(RunFailedError, match=f"layer 'a' do not fit .* mean {mean} and deviation {deviation},"):
-        create_votes(reports).check_inputs()
-    create_votes(reports, BatchNormState(start="keep", unmeasured_layers=(0,))).check_inputs()
+        create_votes(reports)
+    create_votes(reports, BatchNormState(start="keep", unmeasured_layers=(0,)))
 
 
 @pytest.mark.parametrize("own_deviation", [0.4, 1])
 def test_skewed_shards_fit_buffers_with_or_without_the_variance_between_them(own_deviation):
-    create_votes([report_sample(mean, own_deviation) for mean in (-1.3, -0.5, 0.5, 1.3)]).check_inputs()
+    assert not create_votes([report_sample(mean, own_deviation) for mean in (-1.3, -0.5, 0.5, 1.3)]).is_calibration
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 0, 1e38])
@@ -122,7 +122,8 @@ def test_attackers_cannot_make_the_run_fail(value, honest_report):
     garbage = BatchNormReport(
         callers=b"\xff" * 9, first_layer=FirstLayerSample(layer=-7, is_pretrained=True, values=b"1")
     )
-    create_votes([report_sample(value, value)] * 2 + [garbage] + [honest_report] * 27).check_inputs()
+    votes = create_votes([report_sample(value, value)] * 2 + [garbage] + [honest_report] * 27)
+    assert votes.create_next_state(range(30)) == FIRST_STATE
 
 
 def test_only_a_layers_own_trainable_weight_and_bias_can_be_rebased():

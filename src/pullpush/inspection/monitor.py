@@ -127,7 +127,7 @@ class RunMonitor:
         if self.head and self.head.round:
             completed = self.head.round
             description = self._accuracy_text + self._describe_round(self.head)
-            total = self.config.run.rounds - self.head.commit.skipped_round_count
+            total = self.config.run.rounds - (self.head.commit.schedule_round - completed)
             self._progress.update(self._task, completed=completed, total=total, description=description)
             if is_new_commit and not console.is_terminal:
                 print_message(f"round {completed}/{total}  {description}")

@@ -43,7 +43,7 @@ class Overview(Struct, kw_only=True):
     may_have_later_rounds: bool = False
     """Whether `round` is only the last one in this machine's directories, since no replica answers."""
     planned_rounds: int | None = None
-    """`run.rounds`, less the rounds skipped so far for `finish_by`."""
+    """`run.rounds`, less the rounds skipped so far for `finish_by`, plus the calibration rounds."""
     model_hash: str | None = None
     committed_at: float | None = None
     remaining_seconds: float | None = None
@@ -163,7 +163,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
         if head := leader.head:
             overview.round = head.round
             overview.model_hash = head.model_hash
-            overview.planned_rounds = leader.rounds - head.skipped_round_count
+            overview.planned_rounds = leader.rounds - (head.schedule_round - head.round)
     view = ReplicaView(config, health.replicas)
     overview.removed_replicas = sorted(view.replica_sets.names - config.servers.keys())
     # Only the client learns the address of a removed replica, from the others.

@@ -22,7 +22,7 @@ def format_overview(overview: Overview) -> str:
         if leader and overview.planned_rounds:
             skipped_count = leader.rounds - overview.planned_rounds
             text += f" of {overview.planned_rounds}"
-            if skipped_count:
+            if skipped_count > 0:  # A calibration round adds a commit.
                 text += f"; {skipped_count} skipped for finish_by"
         if overview.may_have_later_rounds:
             text += " on this machine's disk; no replica answers, so the run may have later rounds"

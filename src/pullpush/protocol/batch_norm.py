@@ -47,6 +47,8 @@ class BatchNormReport(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The layers whose buffers it has measured."""
     is_calibration: bool = False
     """Whether its update is zero, and the buffers of `callers` are its own moments under the committed function."""
+    calibration_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
+    """The steps of a calibration round. Its header claims at least `min_local_steps`."""
     epsilons: Annotated[
         tuple[tuple[Annotated[float, Meta(gt=0, le=1e6)], LayerMask], ...], Meta(max_length=MAX_EPSILON_COUNT)
     ] = ()
@@ -60,10 +62,12 @@ class BatchNormState(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The fleet's decisions so far. Layers are indices into `list_layers`."""
 
     start: Literal["keep", "reset"] | None = None
-    """`run.batch_norm_start` in round 0."""
+    """`run.batch_norm_start` in round 0. Layers that do not fit when they are unfrozen change None to "reset"."""
     unmeasured_layers: tuple[int, ...] = ()
     """Those that no round has had more than 2f callers of."""
     has_centered_inputs: bool | None = None
+    undone_step_count: int = 0
+    """The median worker's steps in all calibration rounds, by which the end of the run is shorter."""
 
 
 NO_BATCH_NORM_STATE = BatchNormState()

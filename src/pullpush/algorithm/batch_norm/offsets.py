@@ -44,6 +44,11 @@ class Offsets:
         np.copyto(self.anchors, values, where=mask)
         np.copyto(self.values, values, where=mask)
 
+    def forget(self, mask: Mask) -> None:
+        """Makes the offsets zero and unknown."""
+        self.assign(0, mask)
+        self.is_known &= ~mask
+
     def update(self, measured: Doubles, gains: Doubles) -> None:
         """Moves the known offsets toward a round's measurement."""
         self.values += OFFSET_RATE * gains * np.nan_to_num(measured - self.values) * self.is_known
@@ -75,6 +80,11 @@ class Predictor:
         """Returns a predictor that has seen no round."""
         shape = 2, channel_count
         return cls(np.full(shape, np.nan), np.full(shape, np.nan), np.zeros(shape))
+
+    def forget(self, mask: Mask) -> None:
+        """Returns some channels to their state before any round."""
+        self.previous_end[:, mask] = self.prediction[:, mask] = np.nan
+        self.bias[:, mask] = 0
 
     def predict(self, start: Doubles, end: Doubles, origin: Doubles, momenta: Doubles, gains: Doubles) -> Doubles:
         """Returns the statistics at the next commit. `origin` stands in for the previous round's end."""

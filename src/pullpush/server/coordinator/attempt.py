@@ -73,10 +73,13 @@ class Attempt:
         )
         reports = {worker: member.header.batch_norm for worker, member in self.sealed.items()}
         self._votes = BatchNormVotes(
-            slicing.batch_norm_layers, parent.commit.batch_norm, reports, config.byzantine_count
+            slicing.batch_norm_layers,
+            parent.commit.batch_norm,
+            reports,
+            config.byzantine_count,
+            has_trained=parent.commit.schedule_round > 0,
         )
-        self._votes.check_inputs()
-        schedule_round = self._votes.position_schedule(pace.schedule_round, self.round, config.run.rounds)
+        schedule_round = self._votes.position_schedule(pace.schedule_round, config.run)
         self._pace = Pace(schedule_round, pace.next_local_steps, pace.pauses)
         if self._votes.is_calibration:  # The updates are not applied, so the rule neither judges nor remembers them.
             weights = np.full(inputs.squared_norms.shape, 1 / len(workers), np.float32)

@@ -1,14 +1,17 @@
 """The fleet's decisions on BatchNorm, from the workers' reports alone: see journal/batch-norm-warm-start.md."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from statistics import median_low
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.batch_norm.calibration import describe_excessive_spread, describe_misfit
+from pullpush.algorithm.kernels import Doubles
 from pullpush.algorithm.outer.interface import RebasedLayers
+from pullpush.config import RunSettings
 from pullpush.errors import RunFailedError
 from pullpush.protocol.batch_norm import (
     NO_BATCH_NORM_STATE,
@@ -25,7 +28,10 @@ _NO_REPORT = BatchNormReport()
 
 
 class BatchNormVotes:
-    """The reports of one sealed set, by worker. Every decision needs more than 2f of them, so most are honest."""
+    """The reports of one sealed set, by worker. Every decision needs more than 2f of them, so most are honest.
+
+    Unless `has_trained`, the constructor raises RunFailedError if the first layer's inputs cannot be trained on.
+    """
 
     def __init__(
         self,
@@ -33,6 +39,7 @@ class BatchNormVotes:
         parent: BatchNormState | None,
         reports: Mapping[int, BatchNormReport | None],
         byzantine_count: int,
+        has_trained: bool = False,
     ) -> None:
         self._layers = layers
         self._parent = parent
@@ -42,36 +49,15 @@ class BatchNormVotes:
         self._min_count = 2 * byzantine_count + 1
         self._is_unmeasured = np.isin(np.arange(len(layers)), self._state.unmeasured_layers)
         is_calibrated = self._get_callers(list(reports), is_calibration=True).sum(axis=0) >= self._min_count
-        self._is_calibrated = is_calibrated & self._is_unmeasured
-        self.is_calibration = bool(self._is_calibrated.any())
+        is_calibrated &= self._is_unmeasured
+        self.is_calibration = bool(is_calibrated.any())
         """Whether the round commits the rebase in place of the workers' updates."""
-
-    def check_inputs(self) -> None:
-        """Raises RunFailedError if the first layer's inputs cannot be trained on."""
-        groups = defaultdict[tuple[int, bool, int], list[bytes]](list)
-        for report in self._reports.values():
-            if (sample := report.first_layer) and sample.layer in self._state.unmeasured_layers:
-                groups[sample.layer, sample.is_pretrained, len(sample.values)].append(sample.values)
-        for (index, is_pretrained, size), rows in sorted(groups.items()):
-            if len(rows) < self._min_count or not size or size % 8:
-                continue
-            values = np.nan_to_num(np.frombuffer(b"".join(rows), "<f4")).astype(np.float64)
-            means, deviations = values.reshape(len(rows), 2, -1).swapaxes(0, 1)
-            name = self._layers[index].name
-            if reason := describe_excessive_spread(means, deviations):
-                raise RunFailedError(
-                    f"the inputs of BatchNorm layer {name!r} differ too much between the workers: {reason}; normalize "
-                    'the inputs of each site, or set algorithm.batch_norm = "local", and start a new run in another '
-                    "directory"
-                )
-            is_checked = is_pretrained and self._state.start is None
-            if is_checked and (reason := describe_misfit(means, deviations, self._byzantine_count)):
-                raise RunFailedError(
-                    f"the buffers of BatchNorm layer {name!r} do not fit its inputs: {reason}; start a new run in "
-                    "another directory, with the inputs scaled as when the initial model was trained, with "
-                    "`--batch-norm-start reset` to measure the buffers anew, or with `--batch-norm-start keep` to keep "
-                    "the model's function"
-                )
+        self._must_reset = self._check_inputs(has_trained)
+        self._is_rebased = is_calibrated & (not self._must_reset)
+        step_counts = [report.calibration_step_count for report in self._reports.values() if report.is_calibration]
+        self._undone_step_count = self._state.undone_step_count + (
+            median_low(step_counts) if self.is_calibration else 0
+        )
 
     def list_rebased_layers(self) -> RebasedLayers | None:
         """Returns the index and the median `eps` of each layer to rebase; None except in a calibration round."""
@@ -83,17 +69,19 @@ class BatchNormVotes:
             for epsilon, mask in report.epsilons:
                 row[unpack_mask(mask, len(self._layers))] = epsilon
         callers = self._get_callers(workers, is_calibration=True)
-        indices = [index for index in np.flatnonzero(self._is_calibrated).tolist() if self._layers[index].affine]
+        indices = [index for index in np.flatnonzero(self._is_rebased).tolist() if self._layers[index].affine]
         medians = [np.quantile(epsilons[callers[:, index], index], 0.5, method="higher") for index in indices]
         return tuple((index, float(median)) for index, median in zip(indices, medians, strict=True) if median < np.inf)
 
-    def position_schedule(self, paced_round: int, round_number: int, round_count: int) -> int:
+    def position_schedule(self, paced_round: int, run: RunSettings) -> int:
         """Returns the commit's `schedule_round`, which a calibration round does not advance.
 
-        The run keeps to `round_count` commits by skipping the positions before its last, which train the least.
+        The run keeps to `rounds * local_steps` steps. If the calibrations have taken whole rounds' steps, it skips
+        as many positions before its last, which train the least. The workers take the rest from the last round.
         """
         schedule_round = paced_round - self.is_calibration
-        return max(schedule_round, round_number) if round_number >= round_count - 1 else schedule_round
+        skipped_count = self._undone_step_count // run.local_steps
+        return run.rounds - 1 if 0 < run.rounds - 1 - schedule_round <= skipped_count else schedule_round
 
     def plan_statistics(self, contributors: Sequence[int], site_count: int) -> StatisticsPlan:
         """Returns a plan with the abstentions of all `contributors`.
@@ -118,14 +106,54 @@ class BatchNormVotes:
         is_measured = self._get_callers(contributors, self.is_calibration).sum(axis=0) >= self._min_count
         if not is_measured.any():
             return self._parent
+        state = msgspec.structs.replace(self._state, undone_step_count=self._undone_step_count)
+        if self._must_reset:
+            return msgspec.structs.replace(state, start="reset")
         has_centered_inputs = self._state.has_centered_inputs
         votes = [vote for worker in contributors if (vote := self._reports[worker].has_centered_inputs) is not None]
         if has_centered_inputs is None and len(votes) >= self._min_count:
             has_centered_inputs = 2 * sum(votes) > len(votes)
         unmeasured_layers = tuple(np.flatnonzero(self._is_unmeasured & ~is_measured).tolist())
         return msgspec.structs.replace(
-            self._state, unmeasured_layers=unmeasured_layers, has_centered_inputs=has_centered_inputs
+            state, unmeasured_layers=unmeasured_layers, has_centered_inputs=has_centered_inputs
         )
+
+    def _check_inputs(self, has_trained: bool) -> bool:
+        """Returns whether layers that are unfrozen in the course of the run do not fit, and so start like new ones.
+
+        That is what plain BatchNorm does, and a refusal would lose the training so far.
+        """
+        for index, is_pretrained, means, deviations in self._list_samples():
+            name = self._layers[index].name
+            if not has_trained and (reason := describe_excessive_spread(means, deviations)):
+                raise RunFailedError(
+                    f"the inputs of BatchNorm layer {name!r} differ too much between the workers: {reason}; normalize "
+                    'the inputs of each site, or set algorithm.batch_norm = "local", and start a new run in another '
+                    "directory"
+                )
+            is_checked = is_pretrained and self._state.start is None
+            if is_checked and (reason := describe_misfit(means, deviations, self._byzantine_count)):
+                if has_trained:
+                    return True
+                raise RunFailedError(
+                    f"the buffers of BatchNorm layer {name!r} do not fit its inputs: {reason}; start a new run in "
+                    "another directory, with the inputs scaled as when the initial model was trained, with "
+                    "`--batch-norm-start reset` to measure the buffers anew, or with `--batch-norm-start keep` to keep "
+                    "the model's function"
+                )
+        return False
+
+    def _list_samples(self) -> Iterator[tuple[int, bool, Doubles, Doubles]]:
+        """Yields each first layer that enough workers name, whether it is pretrained, and [worker, channel] arrays."""
+        groups = defaultdict[tuple[int, bool, int], list[bytes]](list)
+        for report in self._reports.values():
+            if (sample := report.first_layer) and sample.layer in self._state.unmeasured_layers:
+                groups[sample.layer, sample.is_pretrained, len(sample.values)].append(sample.values)
+        for (index, is_pretrained, size), rows in sorted(groups.items()):
+            if len(rows) >= self._min_count and size and size % 8 == 0:
+                values = np.nan_to_num(np.frombuffer(b"".join(rows), "<f4")).astype(np.float64)
+                means, deviations = values.reshape(len(rows), 2, -1).swapaxes(0, 1)
+                yield index, is_pretrained, means, deviations
 
     def _get_callers(self, workers: Sequence[int], is_calibration: bool) -> NDArray[np.bool_]:
         """Returns [worker, layer]. A report of the other kind of round has other values in its buffers."""

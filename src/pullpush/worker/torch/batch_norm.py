@@ -6,6 +6,7 @@ from typing import Literal
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import ArrayLike
 from torch import Tensor, nn
 
@@ -92,7 +93,10 @@ class FleetBatchNorm:
         buffers = layers.read_buffers()
         is_unmeasured = self.catalog.create_mask(current.batch_norm.unmeasured_layers)
         is_trained = statistics.find_trained_layers(buffers) & ~layers.find_barely_trained_layers()
-        is_trained &= ~(is_unmeasured & (current.batch_norm.start == "reset"))
+        is_reset = is_trained & is_unmeasured & (current.batch_norm.start == "reset")
+        is_trained &= ~is_reset
+        statistics.offsets.forget(is_reset[layers.channels.layer_indices])
+        statistics.predictor.forget(is_reset[layers.channels.layer_indices])
         statistics.begin_round(current.number, buffers, learning_rates, is_trained)
         self._progress = _Progress(current, is_unmeasured, is_unmeasured & is_trained)
         # The rebase has kept the function, so the calibration round's measurement still holds.
@@ -154,7 +158,8 @@ class FleetBatchNorm:
             self._widen_window()
         is_undecided = progress.round.batch_norm.has_centered_inputs is None
         vote = statistics.mean_limits.has_centered_inputs if is_undecided else None
-        return self.catalog.create_report(layers.store_buffers(buffers), can_rebase, progress.first_layer, vote)
+        report = self.catalog.create_report(layers.store_buffers(buffers), can_rebase, progress.first_layer, vote)
+        return replace(report, calibration_step_count=step_count) if report.is_calibration else report
 
     def reset(self) -> None:
         """Forgets the earlier rounds, after local training diverged."""
@@ -227,8 +232,8 @@ class FleetBatchNorm:
         is_calibrating = (
             self.may_undo_steps and (self._find_layers_without_offsets() & self._find_called_layers()).any()
         )
-        progress.is_fleet_calibration = not progress.round.is_last and self._is_pretrained_layer_called()
-        if is_calibrating and count_calibration_steps(progress.round, 1, progress.is_fleet_calibration) > 0:
+        progress.is_fleet_calibration = self._is_pretrained_layer_called()
+        if is_calibrating and count_calibration_steps(progress.round, 1) > 0:
             progress.phase = "calibrating"
             return
         progress.phase = "training"
@@ -244,9 +249,7 @@ class FleetBatchNorm:
         self._widen_window()
         if self._update_data_channels():  # The batches so far have seen other coefficients.
             self.layers.averages.reset()
-        elif is_stalled or calibration.step_count >= count_calibration_steps(
-            progress.round, self.statistics.window, progress.is_fleet_calibration
-        ):
+        elif is_stalled or calibration.step_count >= count_calibration_steps(progress.round, self.statistics.window):
             self._finish_calibration()
         self._load_coefficients()
 

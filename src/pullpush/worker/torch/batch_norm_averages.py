@@ -10,8 +10,8 @@ from pullpush.algorithm.batch_norm.channel_map import ChannelMap
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.normalizer import Normalizer
 
-MAX_DEVIATION_FACTOR = 2.0
-"""Two batches agree in a layer if, in half of its channels, one's root mean square distance from the other's mean is
+MAX_DEVIATION_FACTOR = 1.5
+"""Two batches agree in a layer if, in its median channel, one's root mean square distance from the other's mean is
 within this factor of the other's deviation. No exact test exists: a valid rare class looks like a corrupt batch."""
 RECENT_BATCH_COUNT = 6
 MIN_AGREEING_COUNT = 2
@@ -73,9 +73,10 @@ class BatchAverages:
         means, variances = self.recent_moments.unbind(1)
         ratios = (means - moments[0]).square_().add_(moments[1] + self._epsilons).div_(variances + self._epsilons)
         # Single channels are not judged, since a rare feature or a nearly dead channel is an outlier whenever it fires.
-        is_close = ratios.clamp(MAX_DEVIATION_FACTOR**-2, MAX_DEVIATION_FACTOR**2) == ratios
-        flags = torch.cat([moments.sum(0, keepdim=True).isfinite(), is_close]).to(ratios.dtype)
+        bounds = ratios <= MAX_DEVIATION_FACTOR**2, ratios >= MAX_DEVIATION_FACTOR**-2
+        flags = torch.cat([moments.sum(0, keepdim=True).isfinite(), *bounds]).to(ratios.dtype)
         counts = flags.new_zeros(len(flags), len(self._channel_counts)).index_add_(1, self._layer_indices, flags)
         is_valid = counts[0] == self._channel_counts
-        is_typical = is_valid & ((2 * counts[1:] >= self._channel_counts).sum(0) >= MIN_AGREEING_COUNT)
+        is_agreeing = (2 * counts[1:] >= self._channel_counts).view(2, RECENT_BATCH_COUNT, -1).all(0)
+        is_typical = is_valid & (is_agreeing.sum(0) >= MIN_AGREEING_COUNT)
         return is_valid[self._layer_indices], is_typical[self._layer_indices]

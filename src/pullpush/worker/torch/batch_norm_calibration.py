@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass
 
-from pullpush.algorithm.batch_norm.measurement import MAX_WINDOW
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.round_arrays import Round
 
@@ -22,9 +21,7 @@ class Calibration:
     """The undone steps of the calibration in progress, which can be longer than a round."""
 
 
-def count_calibration_steps(current: Round, window: int, is_fleet_calibration: bool) -> int:
+def count_calibration_steps(current: Round, window: int) -> int:
     """Returns a calibration's length, which depends on no clock. The last round trains for at least half."""
-    if is_fleet_calibration:
-        return max(window, min(MAX_WINDOW, current.local_steps), current.min_local_steps)
     step_count = max(window, min(MIN_STEP_COUNT, current.local_steps // 2))
     return min(step_count, current.local_steps // 2) if current.is_last else step_count

@@ -89,7 +89,17 @@ class BatchNormControl:
         is_over = is_due(step_count)
         if self._fleet and self._fleet.is_calibrating:
             return step_count >= current.local_steps
-        return is_over or (self._fleet is not None and self._fleet.has_ended_round)
+        has_calibrated = self._fleet is not None and self._fleet.has_ended_round
+        return (
+            is_over or has_calibrated or self.count_claimed_steps(current, step_count) >= self._config.run.local_steps
+        )
+
+    def count_claimed_steps(self, current: Round, step_count: int) -> int:
+        """Returns the steps for the contribution's header. The last round's include those of the calibration rounds."""
+        if self._fleet and self._fleet.has_ended_round:
+            return max(step_count, current.min_local_steps)
+        undone_count = current.batch_norm.undone_step_count % self._config.run.local_steps
+        return step_count + undone_count if current.is_last and step_count > 0 else step_count
 
     def prepare_step(self) -> None:
         """Call between batches, when the optimizer has the rates of the next step."""

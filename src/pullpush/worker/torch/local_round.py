@@ -137,8 +137,7 @@ class LocalRound:
             self._schedule.check_rates()
         if self._divergence.has_overflowed:
             self._arrays.parameters[0] = np.nan
-        # A calibration round in which a scaler skips every step must still deliver its measurement.
-        step_count = max(self.step_count, self.round.min_local_steps if report and report.is_calibration else 0)
+        step_count = self._batch_norm.count_claimed_steps(self.round, self.step_count)
         rate_sums = self._correction.get_learning_rate_sums()
         return LocalWork(step_count, rate_sums, self._schedule.compute_digest(), report, clipped_step_count)
 
