@@ -23,6 +23,9 @@ update, which it could always do.
 | Wait or exit? | Wait | The remedy is on the servers, and a launcher gives up on a worker that keeps exiting. |
 | fsync? | No; about 200 bytes are overwritten in place | Each worker would flush once a round, also where 1,000 share a disk. A power loss sets a mark back by the kernel's write-back delay, and it then still stops any fork from before that. |
 
+The first version kept one mark for each index. A tester broke it with spares: servers on an empty disk gave a spare another index than it had had, and it contributed to the fork.
+The marks of all a host's indices now count. A spare that has never trained has no mark, so with s of those the condition is 2Q > N + f + s.
+
 ## What remains
 
 The mark does not protect readers, which can get an older head from the old disks, and it needs the workers' disks. It stops no fork if 2Q <= N + f. A commit that the workers had only

@@ -20,4 +20,5 @@ at least as many as agree with it, give one of its indices another name or one o
 f workers cannot stop anybody, so a class that at most f + 1 workers hold is not protected either. A list has up to 4,096 entries with names of up to 100 bytes, which bounds what a worker can make a coordinator store. A longer list must
 equal the others' by its digest; that refuses some correct subsets, and misses nothing.
 
+`classes = np.unique(labels)` is refused too if the shards differ. Such a script is right if it trains on the global labels, and wrong if it trains on their positions in that list; nothing shows which.
 A script that maps its labels in a `target_transform` has a `class_to_idx` that says nothing about them. Skipping datasets with such a transform would be a guess, since most only convert to a tensor. The script states its classes with `class_names`.

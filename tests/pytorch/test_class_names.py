@@ -57,9 +57,15 @@ def test_labels_are_found_through_loaders_subsets_and_concatenations():
     assert sorted(find_class_labels(DataLoader(ConcatDataset(parts)))) == [(0, "ant"), (2, "cat")]
 
 
-@pytest.mark.parametrize("loader", [[1, 2], DataLoader(create_dataset()), DataLoader(create_dataset(classes=4))])
-def test_dataset_without_class_names_has_no_labels(loader):
-    assert find_class_labels(loader) == []
+@pytest.mark.parametrize("attributes", [{}, {"classes": 4}, {"classes": torch.tensor(4)}])
+def test_dataset_without_class_names_has_no_labels(attributes):
+    assert find_class_labels(DataLoader(create_dataset(**attributes))) == []
+
+
+def test_label_indices_may_be_text_but_must_be_numbers():
+    assert find_class_labels(create_dataset(class_to_idx={"bee": "1"})) == [(1, "bee")]
+    with pytest.raises(ConfigError, match="`class_to_idx` has a value that is no label index"):
+        find_class_labels(create_dataset(class_to_idx={"bee": [1, 2]}))
 
 
 def test_parts_that_number_their_classes_differently_are_refused():

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -54,6 +55,9 @@ def test_restarted_workers_wait_for_their_round_or_for_a_resume(tmp_path, old_ro
         train_rounds(cluster, 3)
         with Client(cluster.config) as client:
             expected = client.get_head().commit
+        # Worker 1's host had verified that round under another index, as a spare can have.
+        (mark_path,) = cluster.config.get_data_directory("marks").glob("*/worker-1")
+        mark_path.rename(mark_path.with_name("worker-7"))
         swap_server_disks(cluster, save_to=new_disks, restore_from=old_disks)
 
         training = executor.submit(train_rounds, cluster, 1)
@@ -73,11 +77,27 @@ def test_restarted_workers_wait_for_their_round_or_for_a_resume(tmp_path, old_ro
             assert (head.round, head.parent_attempt) == (6, expected.attempt)
 
 
+def test_status_names_running_workers_that_have_verified_a_lost_round(tmp_path):
+    def restore_old_disks():
+        if barrier.wait() == 0:
+            swap_server_disks(cluster, restore_from=tmp_path / "old")
+        with Client(cluster.config) as client:
+            wait_until(lambda: "verified a round that this history lacks: 0, 1" in read_reason(client))
+            assert client.get_head().round == 2
+        barrier.wait()
+
+    barrier = threading.Barrier(2, timeout=300)
+    with start_array_cluster(tmp_path / "run", TENSORS, RUN, worker_count=2) as cluster:
+        train_rounds(cluster, 2)
+        swap_server_disks(cluster, save_to=tmp_path / "old")
+        train_rounds(cluster, 3, restore_old_disks)
+
+
 def test_mark_of_another_run_or_a_damaged_one_is_ignored(tmp_path):
     with start_array_cluster(tmp_path / "first", TENSORS, RUN, worker_count=2) as cluster:
         train_rounds(cluster, 2)
         marks = cluster.config.get_data_directory("marks")
-    damaged_path, _ = sorted(marks.iterdir())
+    damaged_path, _ = sorted(marks.glob("*/*"))
     damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
     with start_array_cluster(tmp_path / "second", TENSORS, RUN, worker_count=2) as cluster:
         shutil.copytree(marks, cluster.config.get_data_directory("marks"))

@@ -73,6 +73,19 @@ def test_copy_is_renewed_once_in_each_interval_and_deleted_after_the_run(tmp_pat
         wait_until(lambda: list_copies(cluster) == [])
 
 
+def test_host_with_old_files_gets_the_newer_copy(tmp_path):
+    with start_array_cluster(tmp_path / "run", TENSORS, RUN, worker_count=2) as cluster:
+        directory = cluster.config.get_data_directory("corrections")
+        train_rounds(cluster, 1)
+        directory.rename(tmp_path / "old")
+        train_rounds(cluster, COPY_INTERVAL)
+        last_round = COPY_INTERVAL + 2
+        expected = train_rounds(cluster, 1, lambda: wait_until(lambda: read_copy_rounds(cluster) == [last_round] * 2))
+        shutil.rmtree(directory)
+        (tmp_path / "old").rename(directory)
+        np.testing.assert_allclose(read_correction(cluster, 0), expected[0], rtol=0.01)
+
+
 def test_damaged_or_missing_copy_gives_no_correction(tmp_path):
     with start_array_cluster(tmp_path, TENSORS, RUN, worker_count=2) as cluster:
         train_until_copied(cluster)

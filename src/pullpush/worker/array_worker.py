@@ -282,7 +282,7 @@ class ArrayWorker:
         self._shard_checksum = membership.compute_shard_checksum()
 
     def _join_run(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
-        mark = ChainMark(self.config, select_worker_state_directory(self.config) / "marks" / f"worker-{self.index}")
+        mark = ChainMark(self.config, self.index, select_worker_state_directory(self.config) / "marks")
         reply = self._thread.run(mark.join_run(self._connection))
         reply.manifest.check_config(self.config)
         self._min_local_steps = reply.membership.apply_to(self.config).min_local_steps

@@ -13,7 +13,7 @@ from pullpush.errors import IntegrityError, RefusedError
 from pullpush.files import append_digest, compute_hash, read_checked, write_in_place
 from pullpush.protocol.messages import Announcement, JoinReply, WorkerReport
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Resumption
-from pullpush.transport.credentials import AUTHORITY, get_credentials_path
+from pullpush.transport.credentials import AUTHORITY, find_worker_identity, get_credentials_path
 from pullpush.worker.connection import Connection
 
 _RETRY_SECONDS = 2.0
@@ -31,30 +31,40 @@ class _Mark(Struct, frozen=True):
 
 
 class ChainMark:
-    """Keeps a worker out of a history that lacks a commit that it has verified. No method raises OSError."""
+    """Keeps a worker out of a history that lacks a commit that its host has verified. No method raises OSError.
 
-    def __init__(self, config: Config, path: Path) -> None:
-        self._path = path
+    The marks of all the host's indices count, since servers with old disks may give a spare another index.
+    """
+
+    def __init__(self, config: Config, index: int, directory: Path) -> None:
+        self._path = directory / find_worker_identity(config, index).name / f"worker-{index}"
         self._authority_hash = compute_hash(get_credentials_path(config, f"{AUTHORITY}.pem").read_bytes())
         self._has_warned = False
 
     async def join_run(self, connection: Connection) -> JoinReply:
-        """Joins once the leader's history has the marked commit, or the operator has resumed the run since."""
-        mark = self._load_mark()
+        """Joins once the leader's history has each marked commit that the operator's `resume` has not cleared."""
+        marks = self._load_marks()
         has_logged = False
-        while mark and mark.resumption.knows_generation((await connection.wait_for_head(0)).generation):
+        while True:
+            generation = (await connection.wait_for_head(0)).generation
+            valid_marks = [mark for mark in marks if mark.resumption.knows_generation(generation)]
+            if not valid_marks:
+                return await connection.join_run()
             with contextlib.suppress(RefusedError):
-                return await connection.join_run(mark.commit_id, is_fork_fatal=False)
+                for mark in valid_marks:
+                    reply = await connection.join_run(mark.commit_id, is_fork_fatal=False)
+                return reply
             if not has_logged:
                 _logger.warning(
                     "worker %d has verified round %d with the model hash %s, which the servers' history lacks; it "
                     "waits for the replicas that hold that round, or for `pullpush resume`",
-                    *(connection.index, mark.commit_id.round, mark.model_hash),
+                    connection.index,
+                    mark.commit_id.round,
+                    mark.model_hash,
                 )
             has_logged = True
             await connection.send_report(WorkerReport("forked", mark.commit_id.round))
             await asyncio.sleep(_RETRY_SECONDS)
-        return await connection.join_run()
 
     def save_commit(self, commit: Commit, announcement: Announcement | None) -> None:
         """Marks `commit` if it is the announced head. For any other, a `resume` may already have given it up."""
@@ -69,10 +79,12 @@ class ChainMark:
                 _logger.warning("cannot store the newest verified round: %s", error)
             self._has_warned = True
 
-    def _load_mark(self) -> _Mark | None:
-        """Returns None if the file is missing, damaged or of another run."""
-        with contextlib.suppress(IntegrityError):
-            mark = msgspec.json.decode(read_checked(self._path).data, type=_Mark)
-            if mark.authority_hash == self._authority_hash:
-                return mark
-        return None
+    def _load_marks(self) -> list[_Mark]:
+        """Returns the host's newest mark of each generation, without those that are damaged or of another run."""
+        marks = []
+        for path in self._path.parent.glob("worker-*"):
+            with contextlib.suppress(IntegrityError):
+                marks.append(msgspec.json.decode(read_checked(path).data, type=_Mark))
+        marks.sort(key=lambda mark: mark.commit_id)
+        own_marks = (mark for mark in marks if mark.authority_hash == self._authority_hash)
+        return list({mark.resumption.generation: mark for mark in own_marks}.values())

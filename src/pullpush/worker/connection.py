@@ -170,6 +170,8 @@ class Connection:
                     "has seen; restart the worker"
                 )
                 self.changed.notify()
+            elif name == sender:  # For `status`: a leader that is not deposed has lost rounds.
+                start_task(self.send_report(WorkerReport("forked", previous.head.round), name))
             return
         if self._has_joined and previous and announcement.generation != previous.generation:
             start_task(self.join_run(previous.head.id))  # Sets `error` if that round was given up.
@@ -231,9 +233,9 @@ class Connection:
                     raise
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def send_report(self, report: WorkerReport) -> None:
-        """Sends a report to the leader, if there is one."""
-        if leader := self._leaders.get(self._leader_name):
+    async def send_report(self, report: WorkerReport, name: str | None = None) -> None:
+        """Sends a report to the leader that this worker follows, if there is one, or to the leader `name`."""
+        if leader := self._leaders.get(name or self._leader_name):
             with contextlib.suppress(OSError):
                 async with asyncio.timeout(1):
                     # Cancelling a send would cancel the future on which aiohttp's later sends wait for a full buffer.

@@ -33,14 +33,14 @@ class CorrectionCopies:
         """Uploads an encoded correction in the background."""
         self._upload = self._thread.submit(self._upload_copy(round_number, pieces))
 
-    def download_copies(self, head_round: int) -> Iterator[Bytes]:
-        """Yields the unverified copies of `head_round` or earlier, newest first, and those of other sites last."""
+    def download_copies(self, rounds: range) -> Iterator[Bytes]:
+        """Yields the unverified copies of `rounds`, newest first, and those of other sites last."""
         aggregators = self._connection.transport.config.get_servers("aggregator")
         for is_own_site in (True, False):
             names = [server.name for server in aggregators if (server.site == self._connection.site) == is_own_site]
             round_numbers = self._thread.run(gather_all(map(self._fetch_round_number, names)))
             for round_number, name in sorted(zip(round_numbers, names, strict=True), reverse=True):
-                if 0 < round_number <= head_round and (content := self._thread.run(self._fetch_copy(name))) is not None:
+                if round_number in rounds and (content := self._thread.run(self._fetch_copy(name))) is not None:
                     yield content
 
     def _get_period(self, round_number: int) -> int:

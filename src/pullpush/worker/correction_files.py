@@ -13,7 +13,13 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.files import write_in_place
-from pullpush.protocol.correction_copy import ROUND_SIZE, decode_correction, encode_correction, parse_copy_round
+from pullpush.protocol.correction_copy import (
+    COPY_INTERVAL,
+    ROUND_SIZE,
+    decode_correction,
+    encode_correction,
+    parse_copy_round,
+)
 from pullpush.worker.correction_copies import CorrectionCopies
 
 _logger = logging.getLogger(__name__)
@@ -39,18 +45,22 @@ class CorrectionFiles:
             directory.mkdir(parents=True, exist_ok=True)
 
     def restore_correction(self, head_round: int) -> None:
-        """Loads the correction for a worker that starts: from its files, or else from an aggregator's copy."""
+        """Loads the correction for a worker that starts: from its files, or from an aggregator's newer copy."""
         is_repeated_start = decode_correction(_read_file(self._loaded_path), self._run_id, self._correction)
         self._correction[:] = 0
-        if self.load_correction(head_round) or is_repeated_start or not self._copies or head_round == 0:
+        loaded_round = self.load_correction(head_round)
+        # The files of a host that gets its index back from a spare can be of any age.
+        is_recent = loaded_round > 0 and loaded_round >= head_round - COPY_INTERVAL
+        if is_recent or is_repeated_start or not self._copies or head_round == 0:
             return
-        for content in self._copies.download_copies(head_round):
+        for content in self._copies.download_copies(range(loaded_round + 1, head_round + 1)):
             if decode_correction(content, self._run_id, self._correction):
                 self._write_file(self._loaded_path, [content])
                 return
+        decode_correction(_read_file(self._loaded_path), self._run_id, self._correction)
 
-    def load_correction(self, head_round: int) -> bool:
-        """Sets the correction to the newest intact one of this run, if there is one of `head_round` or earlier.
+    def load_correction(self, head_round: int) -> int:
+        """Sets the correction to this run's newest intact one of `head_round` or earlier. Returns its round, or 0.
 
         Sets its file aside until the next save: a correction on which the script diverges would end every restart.
         """
@@ -62,8 +72,8 @@ class CorrectionFiles:
                 self._paths.sort(key=lambda other: other == path)
                 with contextlib.suppress(OSError):
                     path.replace(self._loaded_path)
-                return True
-        return False
+                return round_number
+        return 0
 
     def save_correction(self, round_number: int) -> None:
         """Stores the correction, which has absorbed the aggregate of `round_number`."""

@@ -1,6 +1,5 @@
 """Reads the label index of each class name from a loader's dataset."""
 
-import operator
 from collections.abc import Iterable, Iterator, Mapping
 
 from torch.utils.data import ChainDataset, ConcatDataset, DataLoader, Subset
@@ -22,10 +21,16 @@ def _read_labels(dataset: object) -> Iterator[tuple[int, str]]:
     class_to_idx = getattr(dataset, "class_to_idx", None)
     classes = getattr(dataset, "classes", None)
     if isinstance(class_to_idx, Mapping):
-        yield from ((operator.index(label), str(name)) for name, label in class_to_idx.items())
+        try:
+            yield from ((int(label), str(name)) for name, label in class_to_idx.items())
+        except (TypeError, ValueError) as error:
+            raise ConfigError(
+                f"the dataset's `class_to_idx` has a value that is no label index ({error}); pass the class of each "
+                "label index as `Worker(..., class_names=...)`"
+            ) from None
     elif isinstance(classes, Mapping):
         return  # Its keys may be names or indices.
-    elif isinstance(classes, Iterable):  # Some datasets keep the number of classes there.
+    elif isinstance(classes, Iterable) and getattr(classes, "ndim", 1) > 0:  # A scalar is the number of classes.
         yield from enumerate(map(str, classes))
 
 
