@@ -9,3 +9,5 @@ only a count of contributions.
 workers that have not delivered. They are not restarted. It has no cost.
 
 **Test.** `tests/server/test_missing_workers.py`.
+
+**Closed in 0.3.0.** [worker-status](worker-status.md) has the design and the tests that supersede those above.

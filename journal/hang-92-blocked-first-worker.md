@@ -19,3 +19,5 @@ on idleness, since a script that waits for new weights, or in a stalled download
 would read a shared cache that worker 0 has half written, and the run could finish before a refusal.
 
 **Tests.** The expected failure in `tests/cli/test_blocked_first_worker.py`.
+
+**Closed in 0.3.0.** [exact-resumption](exact-resumption.md) has the design and the tests that supersede those above.

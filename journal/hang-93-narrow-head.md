@@ -20,3 +20,5 @@ and repeat in every start whatever seed `run` alters. Accepting both was the att
 Replacing the types `RandomState` and `torch.Generator` in the hooks was not tried: scripts test and pickle them, and every earlier extension of the hooks caused a regression.
 
 **Tests.** `tests/cli/test_resampled_head.py`, and `test_single_row_*` in `tests/cli/test_capture_trace.py`, with an expected failure for the open case.
+
+**Closed in 0.3.0.** [exact-resumption](exact-resumption.md) has the design and the tests that supersede those above.

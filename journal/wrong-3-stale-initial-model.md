@@ -45,3 +45,5 @@ In each row, both executions give `run` the same evidence. The manual promises t
 Only the user's intent separates the first two rows, and only the meaning of the code the others.
 
 **Tests.** `tests/cli/test_run_identity.py`, and `tests/cli/test_capture_trace.py`, which has the expected failure.
+
+**Closed in 0.3.0.** [exact-resumption](exact-resumption.md) has the design and the tests that supersede those above.

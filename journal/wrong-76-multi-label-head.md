@@ -22,3 +22,5 @@ would turn this bug into [HANG-93](hang-93-narrow-head.md) for every layer. Trac
 **Cost.** Where `run` does not vary the seed, a narrow matrix without a default initializer is refused after a change of seed ([HANG-93](hang-93-narrow-head.md)).
 
 **Tests.** `test_trained_multi_label_heads_are_not_resampled` in `tests/cli/test_resampled_head.py`, and `test_replaced_*` in `tests/cli/test_capture_trace.py`.
+
+**Closed in 0.3.0.** [exact-resumption](exact-resumption.md) has the design and the tests that supersede those above.

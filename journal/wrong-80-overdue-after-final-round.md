@@ -19,3 +19,5 @@ A host of only stragglers had no such file, so it gave 7, or waited forever with
 **Cost.** Each coordinator holds one more connection for each worker host, and answers it every 30 s.
 
 **Test.** `tests/cli/test_work_after_final_round.py`, and `test_host_without_the_final_model_*` in `tests/cli/test_host_outcomes.py`. The last test there is the expected failure.
+
+**Closed in 0.3.0.** [worker-status](worker-status.md) has the design and the tests that supersede those above.

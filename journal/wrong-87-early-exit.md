@@ -20,3 +20,5 @@ If no leader answers for 10 s, the code is 3 and no longer 0.
 **Cost.** One request to each coordinator, and one small write there, for each early exit. A host that leaves on purpose during an outage gets 3.
 
 **Tests.** `test_workers_fails_if_its_scripts_leave_a_run_that_needs_them`, `tests/cli/test_host_outcomes.py` and `tests/cli/test_early_exits.py`.
+
+**Closed in 0.3.0.** [worker-status](worker-status.md) has the design and the tests that supersede those above.

@@ -81,15 +81,6 @@ class JoinReply(Struct, frozen=True):
     membership: Membership
 
 
-class LeaveReply(Struct, frozen=True):
-    """Leader to the launcher of a worker that has exited and is not restarted."""
-
-    head: Commit
-    remaining_count: int
-    """The workers that are not revoked and have not left, connected or not."""
-    quorum: int
-
-
 class Assignment(Struct, frozen=True, kw_only=True):
     """Leader to a launcher: the workers that it must run."""
 
