@@ -5,21 +5,17 @@ import shutil
 import pytest
 
 import pullpush
-from pullpush.config import Config
 from pullpush.errors import UnavailableError
-from pullpush.launcher.deploy import host
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.test_local_directories import create_stopped_run
 
 
 @pytest.fixture
-def run(archive, tmp_path, monkeypatch):
-    """A run that `pullpush server` served up to round 5 of 6. Nothing shows whether it went on in a copy."""
-    monkeypatch.setattr(host, "_supervise", lambda *_, **__: None)
+def run(archive, tmp_path):
+    """A run that stopped at round 5 of 6. Nothing shows whether it went on in a copy."""
     directory = create_stopped_run(tmp_path / "run", archive, [5] * 3)
-    (directory / "credentials" / "run.id").write_text("first")
-    config = Config.load(directory / "cluster.toml")
-    host.run_servers(config, config.get_servers("replica")[0].host)
+    for name in ("credentials", "data"):
+        (directory / name / "run.id").write_text("first")
     return directory
 
 
