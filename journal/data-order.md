@@ -38,7 +38,7 @@ workers stay ahead across rounds. And a round that is repeated after NaN gets ne
 
 ## A restart repeats nothing
 
-A new process continues at `(r - 1) * H * batches_per_step`. A worker that stopped early is behind that position, so its restart skips some batches and repeats none.
+A new process continues at step `(r - 1) * H`, times `batches_per_step`. The commit gives the exact count after a calibration round, which is shorter. A worker that stopped early is behind that position, so its restart skips some batches and repeats none.
 A worker can also be ahead: it accumulates without saying so, a scaler skips steps, or it repeats a round. It then adds a shift to its epoch numbers, once, which is beyond any
 epoch that a restart can reach. The batches at a restart's position have then never been used.
 

@@ -25,6 +25,7 @@ from torch.utils.data import (
 
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError, EmptyShardError
+from pullpush.worker.round_arrays import Round
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.seeding import Seeds
 
@@ -45,7 +46,7 @@ def read_rounds(order, first_round, batch_counts):
     torch.seed(), np.random.seed(), random.seed()
     batches = []
     for round_number, batch_count in enumerate(batch_counts, first_round):
-        order.begin_round(round_number)
+        order.begin_round(Round(round_number, round_number - 1, "", LOCAL_STEPS, 0))
         for batch_index in range(batch_count):
             batch = order.get_next_batch(batch_index // max(batch_count // LOCAL_STEPS, 1))
             batches.append(tuple(torch.as_tensor(batch).tolist()))
@@ -230,7 +231,7 @@ def test_step_draws_the_same_numbers_after_a_restart_and_after_a_validation(crea
         loader = create_loader()
         with contextlib.closing(create_order(loader)) as order:
             for round_number in range(first_round, 4):
-                order.begin_round(round_number)
+                order.begin_round(Round(round_number, round_number - 1, "", LOCAL_STEPS, 0))
                 for step_count in range(LOCAL_STEPS):
                     batch = torch.as_tensor(order.get_next_batch(step_count)).tolist()
                     numbers.append((batch, torch.rand(()).item(), np.random.rand(), random.random()))

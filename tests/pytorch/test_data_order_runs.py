@@ -8,8 +8,9 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
-from harness.torch_training import PLAIN_AVERAGE, start_cluster
+from harness.torch_training import PLAIN_AVERAGE, read_records, start_cluster
 from pullpush import Client, Worker
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.errors import ConfigError
 
 
@@ -43,6 +44,26 @@ def test_restarts_and_repeated_calls_do_not_change_the_batches_but_the_seed_does
     assert len({tuple(batch) for _, batch, _ in batches}) == 24
     with start_run(tmp_path / "default") as cluster:
         assert read_batches(cluster, loader, stop_round=2) != expected[:4]
+
+
+def test_restart_after_a_calibration_round_continues_at_the_next_batch(tmp_path):
+    """That round takes fewer than `local_steps` steps."""
+    model = nn.BatchNorm1d(1)
+    model.running_var += 0.01
+    inputs = torch.randn(256, 1, generator=torch.Generator().manual_seed(0))
+    offsets = []
+    with start_cluster(tmp_path, model, rounds=3, local_steps=20, algorithm=AlgorithmSettings()) as cluster:
+        for stop_round in (3, None):
+            optimizer = torch.optim.SGD(model.parameters())
+            with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+                for offset in worker.iterate(range(100)):
+                    if worker.round.number == stop_round:
+                        break
+                    offsets.append(offset)
+                    model(inputs).sum().backward()
+                    optimizer.step()
+        assert read_records(cluster)[0].commit.rebased_layers
+    assert offsets == list(range(60))
 
 
 def test_bare_stream_and_changed_seed_are_refused_before_round_1(tmp_path):

@@ -10,6 +10,7 @@ import torch
 from pullpush.config import RunSettings
 from pullpush.errors import ConfigError, EmptyShardError
 from pullpush.protocol.layout import Array
+from pullpush.worker.round_arrays import Round
 from pullpush.worker.torch.batch_sources import BatchSource, Cursor, Loader, select_source
 from pullpush.worker.torch.seeding import Purpose, Seeds
 
@@ -26,6 +27,8 @@ class DataOrder:
         self._run = run
         self._batches_per_step = 1
         self._round_number = 0
+        self._past_step_count = 0
+        """The steps of a worker that has taken every step of the rounds before this one."""
         self._cursor: Cursor | None = None
         self._source: BatchSource | None = None
         self._batches: Generator[Any, None, None] | None = None
@@ -43,29 +46,29 @@ class DataOrder:
         if previous and self._cursor:
             self._cursor.epoch, self._cursor.offset = self._source.locate_position(self._cursor.position)
 
-    def set_round(self, round_number: int) -> None:
+    def set_round(self, current: Round) -> None:
         """Call after `select_loader`, and before the round's `export_state` or `begin_round`."""
         assert self._source is not None
-        self._round_number = round_number
+        self._round_number = current.number
+        self._past_step_count = current.schedule_round * self._run.local_steps + current.batch_norm.undone_step_count
         if self._cursor is None:
-            position = (round_number - 1) * self._run.local_steps * self._batches_per_step
-            self._cursor = Cursor(round_number, position, *self._source.locate_position(position))
+            position = self._past_step_count * self._batches_per_step
+            self._cursor = Cursor(current.number, position, *self._source.locate_position(position))
 
-    def begin_round(self, round_number: int) -> None:
+    def begin_round(self, current: Round) -> None:
         """Call before a round's first batch, also if the round is repeated."""
-        self.set_round(round_number)
+        self.set_round(current)
         assert self._cursor is not None
         position = self._cursor.position
         # This reaches the generators of the devices that are not seeded for each batch.
-        torch.manual_seed(self._seeds.derive_seeds(Purpose.ROUND, round_number, position, 1)[0])
+        torch.manual_seed(self._seeds.derive_seeds(Purpose.ROUND, current.number, position, 1)[0])
 
     def get_next_batch(self, step_count: int) -> Any:
         """Returns the batch that follows `step_count` steps of the round, with the global generators seeded for it."""
         cursor = self._cursor
         assert self._source is not None and cursor is not None
         run = self._run
-        started_step_count = (self._round_number - 1) * run.local_steps + step_count + 1
-        is_ahead = cursor.position >= started_step_count * self._batches_per_step
+        is_ahead = cursor.position >= (self._past_step_count + step_count + 1) * self._batches_per_step
         if is_ahead and self._source.is_indexed and not cursor.epoch_shift:
             cursor.epoch_shift = (run.rounds + self._round_number) * run.local_steps * self._batches_per_step
             self._close_epoch()

@@ -90,7 +90,7 @@ class LocalRound:
 
     def export_state(self, current: Round) -> CarriedState:
         """Call before `begin`. Returns a copy of the state from which round `current` starts."""
-        self._data.set_round(current.number)
+        self._data.set_round(current)
         return CarriedState.from_holders(self._get_state_holders())
 
     def begin(self, current: Round | None, state: CarriedState | None = None) -> None:
@@ -111,7 +111,7 @@ class LocalRound:
             self._data.close()
             self._batch_norm.close()
             return
-        self._data.begin_round(current.number)
+        self._data.begin_round(current)
         self._load_start()
         self._prepare_round(current)
         if is_first_round or self._batch_norm.may_undo_steps:
