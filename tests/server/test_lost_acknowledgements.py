@@ -1,10 +1,12 @@
 """A record or an acknowledgement that was delayed across a loss of the log or of a disk does not count."""
 
 import asyncio
+import errno
 import shutil
 from collections import Counter
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -12,12 +14,14 @@ from pullpush.config import RunSettings
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.log_id import NO_LOG_ID
+from pullpush.protocol.membership import Ballot
 from pullpush.protocol.messages import Acknowledgement, CommitRequest
 from pullpush.protocol.records import Resumption
 from pullpush.server.commit_log.sqlite import SqliteLog
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.recovery import recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.replica import membership_register
 from pullpush.server.replica.service import Replica
 from pullpush.storage.store import Store
 
@@ -143,3 +147,15 @@ def test_hold_that_is_delayed_past_its_release_is_not_stored(config, is_hold_fir
         assert replica._state.get_status().held_generations == ()
 
     run_with_replica(config, deliver_during_catch_up)
+
+
+def test_promise_on_a_full_disk_holds_in_memory_and_leaves_the_problem_in_the_status(config, monkeypatch):
+    async def promise_twice(replica):
+        monkeypatch.setattr(membership_register, "write_checked", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        replica._state.problem = "cannot write"
+        await replica._handle_promise(None, Ballot(2, 1, 0))
+        with pytest.raises(RefusedError, match="has taken over"):
+            await replica._handle_promise(None, Ballot(1, 9, 0))
+        assert replica._state.get_status().problem == "cannot write"
+
+    run_with_replica(config, promise_twice)

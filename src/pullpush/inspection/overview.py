@@ -141,11 +141,9 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
             overview.state = "failed" if failure else "no-leader"
             overview.reason = failure or str(error)
     health = pending_health.result()
-    server_list = ReplicaView(config, health.replicas).server_list
-    if server_list.servers and {(spec.name, spec.address) for spec in server_list.servers} != {
-        (spec.name, spec.address) for spec in config.servers.values()
-    }:  # The file may lack another operator's edit.
-        client.get_replica_statuses()
+    addresses = {spec.name: spec.address for spec in ReplicaView(config, health.replicas).server_list.servers}
+    if addresses and addresses != {name: spec.address for name, spec in config.servers.items()}:
+        client.get_replica_statuses()  # Makes the client learn another operator's edit.
         config = client.config or config
         health = asyncio.run(probe_servers(config))
     overview.finish_by = config.run.finish_by

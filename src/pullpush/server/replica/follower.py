@@ -174,10 +174,9 @@ class Follower:
         except UnavailableError:
             self._state.is_ready = False
             raise
+        # If the operator has moved this replica away and back, another process may have counted in between.
         if self._state.register.state.ready_move_count != self._get_move_count(view):
-            self._state.is_ready = (
-                False  # The operator has moved it away and back, so another process may have counted.
-            )
+            self._state.is_ready = False
 
     def _get_move_count(self, view: ReplicaView) -> int:
         return view.server_list.resolve_entry(self._service.spec).move_count

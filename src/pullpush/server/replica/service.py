@@ -159,7 +159,7 @@ class Replica(Service):
 
     async def _handle_promise(self, call: Call, ballot: Ballot) -> Acknowledgement:
         await self._require_ready(None)
-        await self._state.change_chain(lambda: self._state.promise_ballot(ballot))
+        await self._state.run_under_lock(lambda: self._state.promise_ballot(ballot))
         return self._create_acknowledgement()
 
     async def _handle_set_membership(self, call: Call, accepted: AcceptedMembership) -> Acknowledgement:

@@ -42,7 +42,7 @@ def is_held_back(hold: Resumption, record: Record | None) -> bool:
 
 
 class ReplicaState:
-    """Every change of the directory goes through `change_chain`."""
+    """Every change of the directory holds the chain's lock."""
 
     def __init__(self, service: Service, log: CommitLog) -> None:
         self._service = service
@@ -128,7 +128,7 @@ class ReplicaState:
         self.chain.changed.notify()
 
     async def promise_ballot(self, ballot: Ballot) -> None:
-        """Refuses every lower ballot from now on, or raises RefusedError. Call it inside `change_chain`."""
+        """Refuses every lower ballot from now on, or raises RefusedError. Call it under the chain's lock."""
         self.register.check_ballot(ballot)
         if ballot != self.register.state.promised:
             await asyncio.to_thread(self.register.set_state, replace(self.register.state, promised=ballot))
@@ -162,7 +162,7 @@ class ReplicaState:
 
         merged = register.state.merge_state(promised, accepted, self.decisions.resumption)
         if merged != register.state or not (self.is_ready or register.is_stored):
-            await self.change_chain(store_state)
+            await self.run_under_lock(store_state)
 
     def _write_volatile_state(self) -> None:
         """Only a ready replica creates the state. One that is not ready acknowledges nothing but a log id."""
@@ -189,6 +189,15 @@ class ReplicaState:
         if problem != self.problem:
             _logger.warning("%s", problem)
         self.problem = problem
+
+    async def run_under_lock(self, change: Callable[[], Awaitable[None]]) -> None:
+        """Like `change_chain`, for a change that succeeds on a full disk too, and so must not clear `problem`."""
+
+        async def change_under_lock() -> None:
+            async with self.chain.lock:
+                await change()
+
+        await asyncio.shield(start_task(change_under_lock()))
 
     async def change_chain(self, change: Callable[[], Awaitable[_Result]]) -> _Result:
         """Runs `change` under the chain's lock, and to its end even if the caller is cancelled."""
@@ -241,14 +250,13 @@ class ReplicaState:
         """Switches to the commit log `log_id` if it is newer, after any record that is being stored."""
 
         async def store_log_id() -> None:
-            async with self.chain.lock:
-                if self._log.is_witness and log_id > self.log_id:
-                    await asyncio.to_thread(write_log_id, self.chain.store.directory, log_id)
-                    self.log_id = log_id
-                    self._log.cluster_id = log_id.cluster_id
-                    self._write_volatile_state()
+            if self._log.is_witness and log_id > self.log_id:
+                await asyncio.to_thread(write_log_id, self.chain.store.directory, log_id)
+                self.log_id = log_id
+                self._log.cluster_id = log_id.cluster_id
+                self._write_volatile_state()
 
-        await asyncio.shield(start_task(store_log_id()))
+        await self.run_under_lock(store_log_id)
 
     def check_log(self, log_id: LogId) -> None:
         """Raises RefusedError unless `log_id` is the commit log that this replica has adopted."""
