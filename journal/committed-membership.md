@@ -132,5 +132,6 @@ One case is not carried over: a run that is upgraded while it waits after a retu
 - "Only a leader needs to refuse a move of a majority." With the replicas up and no leader, a typing error would have taken their majority away, so `init` checks that too.
 - "`init` applied the file" was also printed for edits that no run can apply: a setting of round 0, or an addition to `run.revoked_workers`. Both are refused now.
 - A second operator's `status` and `revoke` asked only the coordinators, and so never learned an address. A standby's refusal is now followed by a request for its list.
+- "A connection to a replaced host ends by itself." The leader kept its link to a moved aggregator that was still alive, while everybody else used the new one. The fault suite found it in two of eight seeds.
 - An etcd member chose its client certificate from the learned list, in which a replaced host has no server.
 - A worker of a local run took a stored list for newer than its cluster file, whose ports `run` had changed. The operator's own file has no revisions, so workers beside it read the versions too.

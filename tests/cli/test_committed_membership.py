@@ -17,7 +17,7 @@ from pullpush import ArrayWorker, Client, ConfigError
 from pullpush.client.membership import swap_membership
 from pullpush.config import Config, RunSettings, ServerSpec
 from pullpush.errors import RefusedError
-from pullpush.launcher.deploy.file_submission import record_cluster_file
+from pullpush.launcher.deploy.file_submission import record_cluster_file, submit_cluster_file
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.launcher.local.ports import PortReservations
 from pullpush.protocol import routes
@@ -36,7 +36,7 @@ from tests.cli.test_former_hosts import (
     rename_hosts,
 )
 from tests.cli.test_missing_data_directory import start_server
-from tests.cli.test_stale_servers import save_variant, wait_for_leader
+from tests.cli.test_stale_servers import save_variant, start_variant, wait_for_leader
 from tests.cli.test_unlisted_rounds import start_bundle
 
 
@@ -271,6 +271,23 @@ def test_operator_with_a_file_from_before_a_move_finds_the_leader_through_a_stan
         with Client(old_files[0]) as client:
             assert client.get_status().leader == moved.name
         assert all(json.loads(run_pullpush("status", old_files[1], "--json").stdout)["servers"].values())
+
+
+def test_run_goes_on_with_a_moved_aggregator_whose_former_process_lives(tmp_path):
+    with (
+        start_array_cluster(tmp_path, TENSORS, RunSettings(rounds=9)) as cluster,
+        ArrayWorker(TENSORS, cluster.config.path, index=0) as worker,
+    ):
+        worker.begin_round()
+        assert worker.finish_round(500, 1.0).is_included
+        moved = replace(cluster.config.servers["aggregator-0"], port=cluster._ports.allocate_port())
+        config = save_variant(
+            cluster, "moved.toml", servers=tuple((cluster.config.servers | {moved.name: moved}).values())
+        )
+        start_variant(cluster, config, moved.name)
+        assert submit_cluster_file(config).membership
+        worker.begin_round()
+        assert worker.finish_round(500, 1.0).is_included
 
 
 def test_run_with_new_credentials_takes_the_addresses_and_the_edits_of_its_file(cluster, client, tmp_path):

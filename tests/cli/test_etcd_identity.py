@@ -12,6 +12,8 @@ import pytest
 
 from pullpush import Client
 from pullpush.errors import RefusedError, UnavailableError
+from pullpush.file_versions import read_file_versions, write_file_versions
+from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.etcd.member import request_reset
 from pullpush.launcher.etcd.monitor import QUORUM_TIMEOUT_SECONDS
@@ -183,13 +185,17 @@ def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_
         for server in old_document.servers
     ]
     run = msgspec.structs.replace(cluster.config.run, data_directory="new-data")
-    save_variant(cluster, "cluster.toml", servers=tuple(servers))
+    old_versions = read_file_versions(cluster.config)
+    record_cluster_file(save_variant(cluster, "cluster.toml", servers=tuple(servers)))
     start_variant(cluster, save_variant(cluster, "new.toml", servers=tuple(servers), run=run), "etcd-1")
     commit_round(cluster)
     kill_roles(cluster, "coordinator", "aggregator")
     for name in ("etcd-0", "variant", "replica-0", "replica-1"):
         cluster.processes[name].kill()
     old_document.save(cluster.config.path)
+    write_file_versions(cluster.config, old_versions)
+    for path in cluster.config.path.parent.glob("*/*.servers"):
+        path.unlink()
     continue_etcd_without_wrappers(cluster)
     if is_rebooted:
         log_path = cluster.processes["replica-1"].log_path
@@ -197,7 +203,14 @@ def test_replaced_members_that_still_run_are_no_witness_for_a_host_with_the_old_
     assert not is_empty_replica_ready(cluster)
 
 
-def test_member_that_skipped_a_swap_is_no_witness_by_itself(cluster):
+AVOID_FIRST_MEMBER = """
+from pullpush.server.commit_log.etcd import EtcdLog
+
+EtcdLog._damaged_name = property(lambda self: "etcd-0", lambda self, name: None)
+"""
+
+
+def test_member_that_skipped_a_swap_is_no_witness_by_itself(cluster, tmp_path, monkeypatch):
     """etcd-0, which every replica asks first, evaluates the swap on a damaged id and keeps the previous head."""
     wait_until(lambda: call_server(cluster, "replica-2", routes.REPLICA_STATUS).head_round == 1)
     head_id = get_head_id(read_head(cluster)).encode()
@@ -218,8 +231,10 @@ def test_member_that_skipped_a_swap_is_no_witness_by_itself(cluster):
 
     wait_until(inject_damage)
     cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
-    servers = tuple(server for server in cluster.config.document.servers if server.name != "etcd-0")
-    start_variant(cluster, save_variant(cluster, "healthy.toml", servers=servers), "coordinator-0")
+    (tmp_path / "sitecustomize.py").write_text(AVOID_FIRST_MEMBER)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path))
+        start_variant(cluster, cluster.config, "coordinator-0")
     assert commit_round(cluster) == 2
     cluster.processes["variant"].kill()
     kill_roles(cluster, "aggregator")

@@ -76,6 +76,7 @@ def test_arbitrary_report_does_not_disturb_the_leader(open_run, report):
     async def send():
         transport = Transport(open_run[0], HOSTILE)
         async with transport.subscribe("coordinator-0", "/subscribe") as websocket:
+            await websocket.receive_str()
             announcement = msgspec.msgpack.decode(await websocket.receive_bytes())
             await websocket.send_bytes(report)
         await transport.close()

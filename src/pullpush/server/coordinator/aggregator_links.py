@@ -41,7 +41,7 @@ class AggregatorLinks:
         self._changed = Signal()
 
     async def run(self) -> None:
-        """Keeps a link to every aggregator of the cluster file. Never returns."""
+        """Keeps a link to every aggregator of the run. Never returns."""
         await maintain_tasks(self._list_aggregators, self._run_link)
 
     def send_announcement(self) -> None:
@@ -62,9 +62,20 @@ class AggregatorLinks:
     def _list_aggregators(self) -> list[str]:
         return [server.name for server in self._term.config.get_servers("aggregator")]
 
+    def _find_address(self, name: str) -> object:
+        spec = self._term.config.servers.get(name)
+        return spec and spec.address
+
     async def _run_link(self, name: str) -> None:
         await asyncio.sleep(self._excluded_until.pop(name, 0) - time.monotonic())
-        async with self._term.service.transport.subscribe(name, routes.LINK.get_path()) as websocket:
+        transport = self._term.service.transport
+        address = self._find_address(name)
+        async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
+
+            async def wait_for_move() -> None:
+                """The former process may live on, but workers and replicas use the new address."""
+                while self._find_address(name) == address:
+                    await transport.known_servers.changed.wait()
 
             async def send_orders() -> None:
                 manifest: Manifest | None = self._term.run.slicing.manifest
@@ -94,7 +105,7 @@ class AggregatorLinks:
 
             try:
                 with contextlib.suppress(OSError):
-                    await race(receive_reports(), send_orders())
+                    await race(wait_for_move(), receive_reports(), send_orders())
             finally:
                 if self.live.pop(name, None):
                     _logger.warning("lost the link to %s", name)

@@ -108,6 +108,10 @@ class Subscriptions:
         sent_list = None
         while True:
             version = self._version
+            # The list comes first, so that no upload for this announcement goes to an aggregator's former address.
+            if (server_list := self._known_servers.server_list) != sent_list:
+                sent_list = server_list
+                await websocket.send_str(msgspec.json.encode(server_list).decode())
             leader = self._get_leader()
             if leader and leader.collector.hosts.get(worker) != host:
                 return None  # Its next attempt to subscribe gets the reason.
@@ -119,9 +123,6 @@ class Subscriptions:
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
             await websocket.send_bytes(msgspec.msgpack.encode(announcement))
-            if (server_list := self._known_servers.server_list) != sent_list:
-                sent_list = server_list
-                await websocket.send_str(msgspec.json.encode(server_list).decode())
             while version == self._version:
                 await self._announced.wait()
 
