@@ -40,7 +40,7 @@ def open_run(tmp_path_factory):
 
 def send_request(config, path, header=b"", body=b""):
     async def send():
-        async with open_request(config, HOSTILE.name, AGGREGATOR, path, len(body), header) as (reader, writer):
+        async with open_request(config, int(HOSTILE.name), AGGREGATOR, path, len(body), header) as (reader, writer):
             writer.write(body)
             return await read_reply(reader)
 
