@@ -291,8 +291,11 @@ class ClusterProcesses:
             time.sleep(0.01)
 
     def is_paused(self, name):
-        process = psutil.Process(self.processes[name].pid)
-        return all(member.status() == psutil.STATUS_STOPPED for member in (process, *process.children()))
+        try:
+            process = psutil.Process(self.processes[name].pid)
+            return all(member.status() == psutil.STATUS_STOPPED for member in (process, *process.children()))
+        except psutil.NoSuchProcess:
+            return False
 
     def kill(self, *names):
         """Kills processes at the same instant: all are paused before the first one ends."""

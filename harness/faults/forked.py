@@ -1,5 +1,6 @@
 """Instrumented servers, workers and readers. They fork from one preloaded process, so a start takes milliseconds."""
 
+import contextlib
 import ctypes
 import multiprocessing
 import os
@@ -74,7 +75,8 @@ class ForkedProcess:
 
     def send_signal(self, number):
         if self.is_running:
-            os.kill(self.pid, number)
+            with contextlib.suppress(ProcessLookupError):  # A former host's worker ends by itself.
+                os.kill(self.pid, number)
 
     def kill(self):
         if self._process:
