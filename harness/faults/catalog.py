@@ -438,6 +438,14 @@ _register_change(
     lost_copy_count=1,
     can_overlap=False,
 )
+_register_change(
+    "replaced every server host during a pause",
+    server_changes.replace_every_host_during_pause,
+    blocks="other",
+    resource="servers",
+    lost_copy_count=1,
+    can_overlap=False,
+)
 for _disk in ("copied", "empty"):
     _register_change(
         f"moved majority with {_disk} disks",

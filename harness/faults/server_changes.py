@@ -127,6 +127,27 @@ def replace_every_host(cluster, generator):
     cluster.defer(_discard_former_hosts, cluster, former_names)
 
 
+def replace_every_host_during_pause(cluster, generator):
+    """No record has any of the new addresses when all servers lose power. The absent workers need a new bundle."""
+    workers = cluster.get_names("worker")
+    absent = generator.sample(workers, len(workers) - cluster.get_quorum() + 1)
+    cluster.kill(*absent)
+    cluster.wait_for_event(StatusRead, lambda status: status.state == "paused", "the run pauses")
+    former_names = []
+    for site in generator.sample(SITES, len(SITES)):
+        former_names += replace_host(cluster, site)
+        cluster.wait_for_replicas()
+        cluster.wait_for_etcd()
+        cluster.wait_for_membership()
+    servers = cluster.get_names(*SERVER_ROLES)
+    cluster.cut_power(*servers)
+    cluster.copy_bundles(*absent)
+    cluster.start(*servers, *absent)
+    cluster.wait_until_healthy()
+    yield "all"
+    cluster.defer(_discard_former_hosts, cluster, former_names)
+
+
 def move_majority(disk, cluster, generator):
     """Most replicas' hosts fail, and get new addresses without a majority. Their disks are "copied" or "empty"."""
     replica_sites = sorted({spec.site for spec in cluster.config.get_servers("replica")})
