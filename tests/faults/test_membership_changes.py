@@ -10,7 +10,7 @@ from harness.faults.cluster import FaultCluster
 from harness.faults.cluster_files import replace_quorum
 from harness.faults.history import StatusRead
 from harness.faults.injector import inject_fault, inject_overlapping_faults
-from harness.faults.server_changes import start_new_processes
+from harness.faults.server_changes import replace_host, start_new_processes
 from harness.faults.worker_changes import append_workers, list_hosts, replace_hosts
 from tests.faults.test_leader_state import pause_run
 
@@ -116,4 +116,14 @@ def test_upload_of_a_replaced_host_is_not_sealed_for_its_successor(tmp_path):
         cluster.start("worker-3")
         cluster.wait_until_healthy()
         cluster.run_deferred_steps()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
+def test_site_uses_the_successor_of_an_aggregator_that_still_runs(tmp_path):
+    with FaultCluster(tmp_path, has_host_per_site=True) as cluster:
+        cluster.start_all()
+        assert replace_host(cluster, "d", "running")
+        for _ in range(2):
+            cluster.wait_for_rounds(3)
+            cluster.wait_until_healthy()
         assert find_violations(cluster.collect_evidence()) == {}
