@@ -8,7 +8,7 @@ from harness.faults.catalog import KINDS, MEMBERSHIP_PREFIX
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
 from harness.faults.cluster_files import replace_quorum
-from harness.faults.history import StatusRead
+from harness.faults.history import Sent, StatusRead
 from harness.faults.injector import inject_fault, inject_overlapping_faults
 from harness.faults.server_changes import replace_host, start_new_processes
 from harness.faults.worker_changes import append_workers, list_hosts, replace_hosts
@@ -119,11 +119,13 @@ def test_upload_of_a_replaced_host_is_not_sealed_for_its_successor(tmp_path):
         assert find_violations(cluster.collect_evidence()) == {}
 
 
-def test_site_uses_the_successor_of_an_aggregator_that_still_runs(tmp_path):
+def test_leader_leaves_a_replaced_aggregator_that_still_runs(tmp_path):
+    """Only a link gives an aggregator the model. In a pause, no failed attempt makes the leader drop the old link."""
     with FaultCluster(tmp_path, has_host_per_site=True) as cluster:
         cluster.start_all()
+        pause_run(cluster)
         assert replace_host(cluster, "d", "running")
-        for _ in range(2):
-            cluster.wait_for_rounds(3)
-            cluster.wait_until_healthy()
+        cluster.start("worker-9")
+        cluster.wait_for_event(Sent, lambda event: event.worker == 9, "a worker of site d gets the model")
+        cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}
