@@ -120,12 +120,12 @@ def test_upload_of_a_replaced_host_is_not_sealed_for_its_successor(tmp_path):
 
 
 def test_leader_leaves_a_replaced_aggregator_that_still_runs(tmp_path):
-    """Only a link gives an aggregator the model. In a pause, no failed attempt makes the leader drop the old link."""
+    """In a pause, no failed attempt makes the leader drop the old link."""
     with FaultCluster(tmp_path, has_host_per_site=True) as cluster:
         cluster.start_all()
         pause_run(cluster)
         assert replace_host(cluster, "d", "running")
         cluster.start("worker-9")
-        cluster.wait_for_event(Sent, lambda event: event.worker == 9, "a worker of site d gets the model")
+        cluster.wait_for_event(Sent, lambda event: event.worker == 9, "a worker of site d trains")
         cluster.start_all()
         assert find_violations(cluster.collect_evidence()) == {}
