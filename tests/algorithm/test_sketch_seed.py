@@ -11,7 +11,8 @@ from pullpush.transport.credentials import SKETCH_SEED_FILE, read_sketch_seed
 
 @pytest.fixture
 def config(tmp_path):
-    return SimpleNamespace(credentials_directory=tmp_path, servers={}, worker_count=0)
+    document = SimpleNamespace(spares=())
+    return SimpleNamespace(credentials_directory=tmp_path, servers={}, worker_hosts=[], document=document)
 
 
 def test_every_flipped_bit_of_a_new_seed_is_refused(config, tmp_path):

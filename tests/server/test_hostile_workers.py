@@ -219,7 +219,7 @@ def test_deposed_leader_confirms_no_revocation(tmp_path):
 
 def test_header_that_is_not_text_is_refused(idle_run):
     async def send():
-        async with open_request(idle_run[0], HOSTILE.name, AGGREGATOR, "/contribute/0", header=b"\xff") as streams:
+        async with open_request(idle_run[0], int(HOSTILE.name), AGGREGATOR, "/contribute/0", header=b"\xff") as streams:
             return await read_reply(streams[0])
 
     assert asyncio.run(send()) == "malformed"
