@@ -34,7 +34,7 @@ def test_defaults_converge_when_workers_reach_the_optimum_in_one_round(round_cou
     for round_number in range(1, round_count + 1):
         assert abs(model[0]) < 2
         coefficients = compute_coefficients(round_number, round_count, worker_count)
-        apply_nesterov_step(-model, *coefficients, model, velocity, model, velocity)
+        apply_nesterov_step(-model, coefficients.rate, coefficients.momentum, model, velocity, model, velocity)
     assert abs(model[0]) < 0.01
 
 
