@@ -41,6 +41,17 @@ One file per design decision, with the options that were tried and those that fa
 | | [launcher-processes](launcher-processes.md) | Starting, packing and stopping processes |
 | | [method-interfaces](method-interfaces.md), [plumbing](plumbing.md) | Rules, outer optimizers and channels; shared plumbing and the import order |
 | | [run-statistics](run-statistics.md) | Statistics come from the commit records |
+| Contracts | [batch-norm-warm-start](batch-norm-warm-start.md), [batch-norm-outliers](batch-norm-outliers.md) | A calibration round keeps a warm start's function; one batch cannot ruin a run |
+| | [data-order](data-order.md), [carried-state](carried-state.md) | A cursor and seeds for each batch; what one round hands to the next |
+| | [schedule-agreement](schedule-agreement.md), [class-lists](class-lists.md) | What workers compare with each other |
+| | [correction-copies](correction-copies.md) | A replaced worker's drift correction |
+| | [exact-resumption](exact-resumption.md), [worker-status](worker-status.md) | A hash or `--resume`; exit codes from recorded facts, and the step timeout |
+| | [promotion-gate](promotion-gate.md), [urls](urls.md) | When evaluations reject a model; why a URL is never a path |
+| Membership | [committed-membership](committed-membership.md) | A register on the replicas, its safety argument and the migration |
+| | [host-principal](host-principal.md), [quorum-of-indices-in-use](quorum-of-indices-in-use.md) | Certificates, revocations and spares; the quorum under additions and drains |
+| | [chain-mark](chain-mark.md) | Workers withhold their updates from a fork |
+| | [read-only-bundle](read-only-bundle.md), [same-user-workers](same-user-workers.md) | Where a host keeps its state; why no sandbox separates one user's processes |
+| | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
 | Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
