@@ -1,5 +1,7 @@
 # ACCURACY-60: BatchNorm's buffers drift over many warm starts
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_export_whose_buffers_have_drifted_keeps_its_function_and_loses_the_drift` tests that.
+
 **Found by** reading, and reproduced in simulations and on real servers. It is open.
 
 **Cause.** A part of each change passes through the committed statistics and is learned, so the buffers are constants of the function and not

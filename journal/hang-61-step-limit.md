@@ -1,5 +1,7 @@
 # HANG-61: a warm start needs more steps than the run has
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_warm_start_takes_no_more_steps_than_the_run_has` tests that.
+
 Found by the tester of the worker.
 
 ## Symptom and cause

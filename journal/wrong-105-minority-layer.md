@@ -1,5 +1,7 @@
 # WRONG-105: a BatchNorm layer of a minority never got statistics
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_layer_has_the_statistics_of_its_callers_or_only_they_stop` tests that.
+
 **Found by** the tester of the worker. A second task on one of three workers, with its own stem on raw inputs, ended at 34% against 88%.
 
 **Cause.** Workers that do not call a layer send its committed buffers back, so the median stayed at the initial zeros and ones. The others' offsets then

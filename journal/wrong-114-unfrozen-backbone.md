@@ -1,5 +1,7 @@
 # WRONG-114: a backbone that was unfrozen later kept buffers that did not fit
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_backbone_that_is_unfrozen_on_another_input_range_is_measured_anew` tests that.
+
 **Found by** the tester of the worker. Training the head first and then the backbone, on another input range, exported 32 to 90% against 95%.
 
 **Cause.** The check of [WRONG-2](wrong-2-warm-start.md) ran only after a round's first step, and with its tight limits only in round 1. A layer that first ran later trained on the unfit buffers

@@ -1,5 +1,7 @@
 # WRONG-120: a warm start noticed a misfit only in the first registered layer
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_linear_layer_with_new_and_smaller_weights_gets_buffers_that_fit` tests that.
+
 **Found by** the tester of the worker. Fine-tuning with a new block, a new stem, a frozen stem or a head that is registered first ended 3 to 12 points below plain BatchNorm.
 
 **Cause.** Only the first layer of `model.modules()` had the tight limits of [WRONG-2](wrong-2-warm-start.md). The offsets of all others kept a deviation as low as 0.15 for the whole run.

@@ -1,5 +1,7 @@
 # WRONG-160: a late restart ruined BatchNorm on inputs with a large mean
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_restart_before_the_last_round_keeps_the_accuracy` tests that.
+
 **Found by** the fixer of training, from a lead that a restart drops real offsets. With two classes per worker and a mean of 60 deviations, a restart of all workers before the
 last round exported 64% on real servers, and 23% against 82% in a simulation.
 

@@ -1,5 +1,7 @@
 # WRONG-2: a warm start on other inputs is destroyed
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_warm_start_on_another_input_range_needs_a_reset` tests that.
+
 Found by the tester of the worker.
 
 ## Symptom and cause

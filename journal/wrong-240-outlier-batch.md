@@ -1,5 +1,7 @@
 # WRONG-240: one unscaled batch ruins a BatchNorm model of two workers
 
+This describes releases up to 0.2.3. [batch-norm-outliers.md](batch-norm-outliers.md) has what replaced it, and `test_one_unscaled_batch_does_not_change_the_export_unless_the_clip_is_off` tests that.
+
 **Found by** the fixer of training, from a lead that two workers and one bad batch had once exported 9.7%. It is open.
 
 **Cause.** Plain BatchNorm removes a batch's scale. The committed statistics pass it on, so the gradient is huge. The batch also enters the moving averages. The median of two workers is their midpoint,

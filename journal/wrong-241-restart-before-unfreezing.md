@@ -1,5 +1,7 @@
 # WRONG-241: a restart hid the misfit of a backbone that was then unfrozen
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_restart_in_the_round_that_unfreezes_layers_on_another_input_range` tests that.
+
 **Found by** the fixer of training, from the cost of [WRONG-114](wrong-114-unfrozen-backbone.md). On another input range, a restart of both workers in the round of the unfreezing
 exported 75.4 and 72.7%, against 83.5 and 83.0% without it.
 

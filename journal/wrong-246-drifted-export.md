@@ -1,5 +1,7 @@
 # WRONG-246: a warm start refits the buffers of the previous night's export
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_export_whose_buffers_have_drifted_keeps_its_function_and_loses_the_drift` tests that.
+
 **Found by** the tester of the worker. With two digits per worker and a weight decay of 0.002, an export of 90% fell to 71% in the next night's first round, at a rate of about zero. It is open.
 
 **Cause.** The buffers are [constants of the function](accuracy-60-buffer-drift.md). In three such exports, the deep layers' normalized outputs had a size of 2.3 to 3.8, and a warm start refits a layer above 2.

@@ -1,5 +1,7 @@
 # WRONG-32: BatchNorm diverges when the inputs are not centered
 
+This describes releases up to 0.2.3. [batch-norm-warm-start.md](batch-norm-warm-start.md) has what replaced it, and `test_shards_whose_means_no_offset_can_represent_are_refused_in_round_1` tests that.
+
 Found by the tester of the worker.
 
 ## Symptom
