@@ -111,14 +111,14 @@ class RoundRecorder:
         correction = self._arrays.correction
         return np.concatenate([layout.get_view(spec, correction).ravel() for spec in get_trained_specs(layout)])
 
-    def _finish_marked_round(self, step_count, learning_rate_sums, *, schedule_digest):
+    def _finish_marked_round(self, step_count, learning_rate_sums, **options):
         worker = self._worker
         previous_correction = self._copy_correction()
         mark = random.getrandbits(32) | 1
         identity = {"worker": worker.index, "round": worker.round.number, "mark": mark}
         marks.add_update(self._arrays.tensors, worker.config.worker_count, worker.index, worker.round.number, mark)
         self._recorder.record(Sent(**identity, **self._start, steps=step_count))
-        outcome = self._finish_round(step_count, learning_rate_sums, schedule_digest=schedule_digest)
+        outcome = self._finish_round(step_count, learning_rate_sums, **options)
         correction = self._copy_correction()
         answer = Answered(**identity, is_included=outcome.is_included, reason=outcome.reason)
         answer.has_advanced_correction = bool(correction.any() and (correction != previous_correction).any())
