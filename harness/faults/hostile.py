@@ -175,10 +175,13 @@ class HostileWorker:
         return ["sent"]
 
     async def exceed_request_limit(self):
-        """Each request waits for an attempt that will never exist."""
+        """Each request waits for an attempt that will never exist. The workers of a host share their limits."""
+        hosts = self._config.worker_hosts
+        request_count = 70 * hosts.count(hosts[self._index])
         path = routes.CANDIDATE.get_path(10**6, "a", 0)
         async with contextlib.AsyncExitStack() as stack:
-            streams = await asyncio.gather(*(stack.enter_async_context(self._open_request(0, path)) for _ in range(70)))
+            requests = (stack.enter_async_context(self._open_request(0, path)) for _ in range(request_count))
+            streams = await asyncio.gather(*requests)
             return await asyncio.gather(*(read_reply(reader) for reader, _ in streams))
 
     async def leave_downloads_unread(self):

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import math
 import random
+import shutil
 
 import msgspec
 
@@ -33,7 +34,13 @@ class Proxy:
             for name, server in config.servers.items()
         )
         self.cluster_file = config.resolve_path(f"proxy-{id(self)}.toml")
-        msgspec.structs.replace(config.document, servers=servers).save(self.cluster_file)
+        # The operator's versions of the cluster file, and the addresses that others have learned, would override these.
+        directory = self.cluster_file.with_suffix("")
+        directory.mkdir()
+        for path in config.credentials_directory.glob("*.pem"):
+            shutil.copy(path, directory)
+        run = msgspec.structs.replace(config.run, credentials_directory=directory.name, data_directory=directory.name)
+        msgspec.structs.replace(config.document, run=run, servers=servers).save(self.cluster_file)
 
     def close(self):
         async def close_listeners():

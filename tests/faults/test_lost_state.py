@@ -137,6 +137,8 @@ def test_worker_does_not_join_another_history_that_has_passed_its_own(tmp_path):
         cluster.poll()
         seen_round = cluster.head_round
         shutil.rmtree(cluster.config.resolve_path("data"))
+        for name in cluster.get_names("worker")[1:]:  # With their marks, they would not train the new history.
+            cluster.remove_disk(name)
         cluster.start(*set(cluster.get_names()) - {"worker-0"})
         store = get_store(cluster, "replica-0")
         cluster.wait_until(lambda: store.find_last_round() > seen_round + 2, "the new run passes the old one")
