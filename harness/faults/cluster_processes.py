@@ -7,7 +7,6 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
 import psutil
 from msgspec.structs import replace
@@ -257,7 +256,9 @@ class ClusterProcesses:
         _, train_seconds, _, max_worker_count = self._launch_options
         script = [sys.executable, "-m", "harness.faults.workload", str(train_seconds), str(max_worker_count)]
         command = [
-            str(Path(sys.executable).with_name("pullpush")),
+            sys.executable,
+            "-m",
+            "harness.faults.launcher",
             "workers",
             str(directory.cluster_file),
             "--",
