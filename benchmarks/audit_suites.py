@@ -88,9 +88,15 @@ def _list_ablations() -> dict[str, dict]:
 def _list_catalog() -> dict[str, dict]:
     """The attacks of the default rule's suites that _ATTACKS lacks."""
     scenario = _create_scenario("mixture", 64, 100)
-    strengths = dict.fromkeys((*ATTACK_NAMES, "min-max", "mimic", "relabel", "oscillate", "last-round"))
+    strengths = dict.fromkeys((*ATTACK_NAMES, "min-max", "mimic", "relabel", "oscillate"))
     strengths |= dict.fromkeys((*SHIFT_ATTACKS, "steady-shift", "weight-modulation", "split-shift"), 0.3)
-    return {name: scenario | _create_attack(name, strength) for name, strength in strengths.items()}
+    # Every active round counts as forged, so an attack with honest rounds must state them through its options.
+    del strengths["on-off"]
+    rows = {name: scenario | _create_attack(name, strength) for name, strength in strengths.items()}
+    return rows | {
+        "on-off": scenario | _create_attack("flip-update", period=2),
+        "last-round": scenario | _create_attack("last-round", 1.3, start_progress=0.99),
+    }
 
 
 _SMALL_FLEET = _create_scenario("long-tail", 64, 200)

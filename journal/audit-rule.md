@@ -6,7 +6,7 @@ No real run can select this rule yet: nothing replays a round for the leader. [a
 ## Problem
 
 Under skew, an attacker can hide among honest workers that differ, and an honest minority looks like an attacker. The default rule's twelve steps miss P5 by 7 to 39 points. But the operator owns
-the data, so a trusted process can repeat a worker's round and compare the bytes. That convicts any deviation and clears any minority. Auditors can replay only about 3% of the rounds, and their verdict
+the data, so a trusted process can repeat a worker's round and compare the bytes. That convicts any deviation in that round, and clears any minority. Auditors can replay only about 3% of the rounds, and their verdict
 comes after the commit. So the rule must choose the rounds, and limit the damage until the verdict.
 
 ## Decision
@@ -53,9 +53,9 @@ the fault-free run on each seed, whose noise is about 0.3, or a backdoor's mean 
 
 The bold items are new against the first study, which had an oracle in place of auditors. Three items earn nothing or little here and stay for another reason:
 
-- The hold took one strike from 14 to 35 points to under 2 in the first study, whose strikes came in other directions and at other times.
-- Resemblance is what finds a group whose shift has become its baseline. This attack is new enough for the scores to find it.
-- The weight of a resetting worker makes resets cost exactly what absence costs. At full weight the first study lost up to 9.8 points.
+- Without the hold, one strike cost 14 to 35 points in the first study, on other runs.
+- Resemblance finds a group whose shift has become its baseline, as a unit test shows. This attack is recent enough for the scores to find it.
+- The lower weight of a resetting worker makes resets cost what absence costs. At full weight the first study lost up to 9.8 points.
 
 ## Corrections shrink after a failure
 
@@ -90,7 +90,16 @@ The rates come from each worker's header. The fleet's median would leave nothing
 The group statistics need two Gram matrices. Each row is scaled to a norm of 4,000 and rounded to integers, so every partial sum is an integer below 2^24, and float32 BLAS is exact in any order. Above 256 workers, each row is
 compared with a secret sample of 256. Random numbers are SHAKE-256 of the secret and a counter.
 
-TIMING
+`python -m benchmarks.audit_timing` measures the CPU time per round, here on one core of a loaded machine. The targets are 20, 100 and 600 ms.
+
+| Workers | 6 tensors, ms | 161 tensors, ms | The default rule at 161, ms | State at 161, MB; the default rule's |
+|--:|--:|--:|--:|--:|
+| 256 | 27 | 59 | 122 | 15; 9 |
+| 1,000 | 91 | 292 | 815 | 57; 36 |
+| 4,096 | 371 | 1,163 | 10,234 | 233; 146 |
+
+With ResNet-50's 161 tensors it misses them by two to three times. The shared tensor filter takes 58% of that time, and nearly half of its time goes to inner products of 32 values that are summed serially.
+A pick with its verdict takes 0.3 to 1.5 ms, and `encode_state` 4 to 166 ms.
 
 ## What failed
 
