@@ -59,8 +59,14 @@ No run lost or replaced a round or a confirmed change. These were found and fixe
 The first defect passed every single fault, and two attempts at a test. The old aggregator usually owns a slice, so the next attempt fails and the leader drops the link by chance. It stays only if the
 replacement falls into a pause or a failover, which is what overlapping faults gave.
 
+Two defects from the last seeds are open, with expected failures in tests/faults/test_membership_limits.py:
+
+- **Seed 8013.** The default Q is not monotone: 12 for 19 workers in four sites, and 11 for 20. If three of four added workers contribute first, Q stays at 12. A cap at the default of the counted and the pending indices together should fix it.
+- **Seed 8016.** Standbys refuse a replaced or drained worker's subscription, which is how workers learn addresses. If the leader has moved, that worker never gets its reason, and waits. It contributes nothing.
+
 ## Wrong guesses
 
+- The check of replica changes required the set that the same record lists. In seed 8014 the operator withdrew a removal while its round was open, and it counted for that one round. Any set listed since the parent now passes.
 - The first register check reported a drain as lost when the operator repeated it. Only a request for another value replaces one.
 - The harness read the replicas' revocations from a file `revoked`, which has been `decisions` for several releases. So its rule of keeping one disk with every revocation did nothing.
 - The broken server without fencing stopped being broken, because ballots now fence too. The defect has to disable both.

@@ -125,7 +125,13 @@ def check_replica_changes(evidence):
             yield f"round {number} names the previous replicas {stored.previous_replicas}, not {expected_previous}"
         if len(set(new) & set(old)) < get_majority(old):
             yield f"round {number} has the replicas {new}, which lack a majority of {old}"
-        if (new != old or number == 0) and new != (listed := list_replicas(stored.membership.settings)):
+        # The operator can withdraw a change while its round is open, and the next round then undoes it.
+        positions = (parent or stored).membership.position, stored.membership.position
+        memberships = [version.membership for version in evidence.versions]
+        listed = {
+            list_replicas(other.settings) for other in memberships if positions[0] <= other.position <= positions[1]
+        }
+        if (new != old or number == 0) and new not in listed:
             yield f"round {number} sets the replicas to {new}, but the operator has listed {listed}"
 
 

@@ -51,7 +51,7 @@ def _find_replica_directory(config):
 
 
 def run_worker(config, history_directory, index, train_seconds, is_uniform, update_factor=1.0, max_worker_count=None):
-    """Contributes marked updates until the run ends.
+    """Contributes marked updates until the run ends. Returns the reason if the run stops admitting this worker.
 
     Speeds vary, and a few updates are late or non-finite. With `is_uniform`, every update has all H steps and is a
     function of the worker and the round, so that two runs commit the same bytes. Each update is multiplied by
@@ -64,7 +64,7 @@ def run_worker(config, history_directory, index, train_seconds, is_uniform, upda
             _run_rounds(worker, recorder, *options)
     except Exception as error:
         if isinstance(error, RunFailedError) and re.search("revoked|drained|has moved", str(error)):
-            return
+            return str(error)
         recorder.record(Crashed(error=traceback.format_exc()))
         if isinstance(error, IntegrityError):  # Without a traceback in the log, since `resume` may explain it.
             sys.exit(str(error))
@@ -210,10 +210,10 @@ def run_reader(config, history_directory, name, interval_seconds):
 
 
 def _run_launched_worker(train_seconds, max_worker_count):
-    """The script that `pullpush workers` runs on a spare."""
+    """The script that `pullpush workers` runs on a spare. Like a user's, it fails once the run refuses it."""
     config = load_worker_config()
     index = int(os.environ["PULLPUSH_WORKER_INDEX"])
-    run_worker(config, config.resolve_path("history"), index, train_seconds, False, 1.0, max_worker_count)
+    sys.exit(run_worker(config, config.resolve_path("history"), index, train_seconds, False, 1.0, max_worker_count))
 
 
 if __name__ == "__main__":

@@ -71,6 +71,18 @@ def promote_unlisted_replicas(history):
     history.change_stored(3, membership=membership, previous_replicas=REPLICAS)
 
 
+def withdraw_removal_during_its_round(history):
+    removal = {"server replica-2": None}
+    settings = {key: value for key, value in MEMBERSHIP.settings.items() if key not in removal}
+    history.request(removal, time=21)
+    read_membership(history, replace(MEMBERSHIP, position=(0, 1), settings=settings), 22)
+    history.request({key: MEMBERSHIP.settings[key] for key in removal}, time=24)
+    membership = replace(MEMBERSHIP, position=(0, 2), replicas=REPLICAS[:2])
+    history.change_stored(3, membership=membership, previous_replicas=REPLICAS)
+    for disk in history.disks:
+        disk.position = membership.position
+
+
 def lower_quorum_below_rule(history):
     algorithm = replace(CONFIG.algorithm, byzantine_fraction=0.34)
     history.config = SimpleNamespace(**vars(CONFIG) | {"algorithm": algorithm})
@@ -196,6 +208,7 @@ CORRECT_HISTORIES = {
         history.request(DRAIN, time=32),
         add_version(history, 1, 35, DRAIN),
     ],
+    "withdrawn removal": withdraw_removal_during_its_round,
     "refusal": lambda history: history.request(DRAIN, "refused"),
     "unknown outcome that applies": lambda history: history.change_membership("unknown", DRAIN),
     "unknown outcome that does not apply": lambda history: history.request(DRAIN, "unknown"),
