@@ -52,6 +52,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [chain-mark](chain-mark.md) | Workers withhold their updates from a fork |
 | | [read-only-bundle](read-only-bundle.md), [same-user-workers](same-user-workers.md) | Where a host keeps its state; why no sandbox separates one user's processes |
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
+| Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [audit-leader](audit-leader.md) | The rule for replay audits; simulated auditors and adaptive attacks; what a leader needs for it |
 | Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |

@@ -61,7 +61,7 @@ replacement falls into a pause or a failover, which is what overlapping faults g
 
 Two defects from the last seeds are open, with expected failures in tests/faults/test_membership_limits.py:
 
-- **Seed 8013.** The default Q is not monotone: 12 for 19 workers in four sites, and 11 for 20. If three of four added workers contribute first, Q stays at 12. A cap at the default of the counted and the pending indices together should fix it.
+- **Seed 8013.** The default Q is not monotone: 12 for 19 workers in four sites, and 11 for 20. If three of four added workers contribute first, Q stays at 12. A cap at the default of the counted and the pending indices together fixed it.
 - **Seed 8016.** Standbys refuse a replaced or drained worker's subscription, which is how workers learn addresses. If the leader has moved, that worker never gets its reason, and waits. It contributes nothing.
 
 ## Wrong guesses

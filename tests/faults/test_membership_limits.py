@@ -1,4 +1,4 @@
-"""Open defects of the membership that the long suite found. Neither violates P1 to P4."""
+"""Defects of the membership that the long suite found. Neither violates P1 to P4."""
 
 import time
 
@@ -12,8 +12,8 @@ from tests.protocol.test_roster import ALGORITHM, create_membership, edit_hosts
 EXIT_TIMEOUT_SECONDS = 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="19 workers have a higher default quorum than 20")
 def test_default_quorum_does_not_depend_on_which_added_worker_contributes_first():
+    """19 workers have a higher default quorum than 20."""
     hosts = [f"{site}{number}" for number in range(5) for site in "abcd"]
     membership = edit_hosts(create_membership(hosts[:16]), hosts)
     for count in (19, 20):
@@ -22,7 +22,7 @@ def test_default_quorum_does_not_depend_on_which_added_worker_contributes_first(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refused worker does not learn a moved leader's address"
+    strict=True, raises=AssertionError, reason="HANG-260: a refused worker does not learn a moved leader's address"
 )
 def test_drained_worker_exits_although_the_leader_has_moved(tmp_path):
     with FaultCluster(tmp_path, has_host_per_site=True, workers_per_site=1, quorum=2) as cluster:

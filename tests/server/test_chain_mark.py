@@ -3,12 +3,13 @@
 import contextlib
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.clusters import start_array_cluster
-from pullpush import Client
+from pullpush import ArrayWorker, Client
 from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
 from tests.cli.commands import wait_until
@@ -91,6 +92,21 @@ def test_status_names_running_workers_that_have_verified_a_lost_round(tmp_path):
         train_rounds(cluster, 2)
         swap_server_disks(cluster, save_to=tmp_path / "old")
         train_rounds(cluster, 3, restore_old_disks)
+
+
+def test_status_names_a_worker_that_keeps_uploading_to_a_lost_round(tmp_path):
+    with start_array_cluster(tmp_path / "run", TENSORS, RUN, worker_count=2) as cluster:
+        train_rounds(cluster, 2)
+        swap_server_disks(cluster, save_to=tmp_path / "old")
+        train_rounds(cluster, 3)
+        with ArrayWorker(TENSORS, cluster.config.path, index=0) as worker, Client(cluster.config) as client:
+            worker.begin_round()
+            swap_server_disks(cluster, restore_from=tmp_path / "old")
+            wait_until(lambda: "this history lacks: 0" in read_reason(client))
+            ThreadPoolExecutor(1).submit(worker.finish_round, 10, 1.0)
+            wait_until(lambda: worker._uploader.refusal == "early")
+            time.sleep(1)  # Lets the aggregator report that refusal.
+            wait_until(lambda: "this history lacks: 0" in read_reason(client))
 
 
 def test_mark_of_another_run_or_a_damaged_one_is_ignored(tmp_path):

@@ -146,7 +146,9 @@ def count_contributors(membership: Membership, contributors: Set[int], algorithm
     counted_roster = replace(roster, pending_indices=pending_indices)
     counted = counted_roster.counted_indices
     present = counted & contributors
-    default = min(_compute_quorum(membership, counted, algorithm), _compute_quorum(membership, present, algorithm))
+    # The default is not monotone: it falls where one more worker raises f.
+    fleets = present, counted, counted.union(pending_indices)
+    default = min(_compute_quorum(membership, indices, algorithm) for indices in fleets)
     quorum = max(membership.quorum, default)
     if membership.quorum >= compute_min_quorum(len(roster.counted_indices), algorithm):
         min_quorum = compute_min_quorum(len(counted), algorithm)

@@ -167,6 +167,7 @@ class Collector:
             return
         if report.kind == "forked":
             self.state.refusals[worker] = "forked"
+            self.state.forked_workers.add(worker)  # The refusal of a repeated upload replaces that reason.
             self.changed.notify()
             return
         self.fleet.add_report(worker, report, self.state.number)
@@ -217,7 +218,7 @@ class Collector:
             return ""
         missing = self.fleet.connected - self._term.run.revoked - state.contributions.keys()
         diverged = missing & self.fleet.get_diverged()
-        forked = {worker for worker in missing if state.refusals.get(worker) == "forked"}
+        forked = missing & state.forked_workers
         groups = {
             "workers that wait for absent replicas or for `pullpush resume`, since they have verified a round that "
             "this history lacks": forked,

@@ -83,7 +83,7 @@ class RosterKeeper:
         connected = fleet.connected - run.revoked
         is_overdue = state.deadline_at is not None and time.monotonic() > state.deadline_at + PAUSE_SECONDS
         hung = (connected if is_overdue else connected & fleet.missing) - state.contributions.keys()
-        hung -= {worker for worker, reason in state.refusals.items() if reason == "forked"}
+        hung -= state.forked_workers
         absent = set(range(len(roster.hosts))) - run.revoked - connected
         spares = {spare.host for spare in roster.spares if spare.role == "spare"} - run.revocations
         free_spares = {host for host in spares if is_host_waiting(roster, host)}

@@ -76,6 +76,8 @@ class RoundState:
         self.placement = Placement()
         self.contributions: dict[int, Contribution] = {}
         self.refusals: dict[int, str] = {}
+        self.forked_workers: set[int] = set()
+        """Those that claim to have verified a commit that this history lacks."""
         self.discarded_nonces: dict[int, dict[int, str]] = {}
         """By worker and slice index: the nonce of a slice that was discarded and has not been sent again."""
         self.has_changed_discards = False
