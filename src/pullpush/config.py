@@ -120,6 +120,19 @@ class SpareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, o
     count: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 1
 
 
+class AuditorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    """An `[[auditors]]` entry: a trusted host that can read the shards of `site`, or all shards without one.
+
+    It replays `count` rounds at a time. Workers connect to `host` and `port` in order to send it their states.
+    """
+
+    name: Name
+    host: str
+    port: Port
+    site: Name | None = None
+    count: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 1
+
+
 class RevokedHost(Struct, frozen=True, forbid_unknown_fields=True):
     """A `[[revoked]]` entry: a host that gets no certificate, and that no server admits."""
 
@@ -135,6 +148,7 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     servers: tuple[ServerSpec, ...]
     workers: tuple[WorkerGroup, ...]
     spares: tuple[SpareSpec, ...] = ()
+    auditors: tuple[AuditorSpec, ...] = ()
     revoked: tuple[RevokedHost, ...] = ()
 
     def save(self, path: Path) -> None:
@@ -144,7 +158,7 @@ class ClusterFile(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         if not document["gate"]:
             del document["gate"]
         # Written as [[tables]], never inline, so that a user can append more.
-        keys = "servers", "workers", "spares", "revoked"
+        keys = "servers", "workers", "spares", "auditors", "revoked"
         entries = [f"\n[[{key}]]\n{tomli_w.dumps(entry)}" for key in keys for entry in document.pop(key)]
         write_durably(path, [text.encode() for text in (tomli_w.dumps(document), *entries)])
 

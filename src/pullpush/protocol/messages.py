@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.config import ServerSpec
+from pullpush.protocol.audit import AuditOrder, AuditStatus, ReplayClaim, ReplayEnvironment
 from pullpush.protocol.batch_norm import BatchNormReport, StatisticsPlan
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
@@ -14,7 +15,7 @@ from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 
 Seconds = Annotated[float, Meta(ge=0, le=1e7)]
 RoundNumber = Annotated[int, Meta(ge=0, le=2**32)]
@@ -70,6 +71,8 @@ class Announcement(Struct, frozen=True, kw_only=True):
     """The decision of `generation`, unless that is 0."""
     class_conflict: str | None = None
     """How the receiving worker's class list contradicts the others'. It is sent once."""
+    audit: AuditOrder | None = None
+    """Present for the workers of an audited run."""
 
 
 class JoinReply(Struct, frozen=True):
@@ -79,6 +82,8 @@ class JoinReply(Struct, frozen=True):
     first_commit: Commit
     commits: list[Commit]
     membership: Membership
+    auditor_environments: tuple[ReplayEnvironment, ...] = ()
+    """Those of the auditors that can read the receiving worker's shard. The worker's own must be among them."""
 
 
 class Assignment(Struct, frozen=True, kw_only=True):
@@ -112,6 +117,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     clipped_step_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """The steps of this round whose gradient the worker clipped as an outlier."""
     batch_norm: BatchNormReport | None = None
+    replay: ReplayClaim | None = None
+    """Required in an audited run."""
 
     @property
     def loop_seconds(self) -> float:
@@ -145,6 +152,8 @@ class Receipt(Struct, frozen=True, array_like=True):
     tensor_sketches: bytes
     host: str = ""
     """The one that uploaded it. The slice counts only while that host has the index."""
+    payload_hash: str = ""
+    """In an audited run: the hash of the slice as it was received."""
 
 
 class Refusal(Struct, frozen=True, array_like=True):
@@ -341,3 +350,7 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     """Why an edit of the cluster file is not in force."""
     failed_after_round: int | None = None
     """The last round of a failed run, if the leader could not confirm `head`."""
+    audits: AuditStatus | None = None
+    """Present in an audited run."""
+    slow_servers: dict[str, str] = {}
+    """By name: the measurement for which the leader has stopped using a server that still answers."""

@@ -12,6 +12,7 @@ from pullpush.algorithm.settings import AUTO, AlgorithmSettings, ResolvedSetting
 from pullpush.config import Config, RunSettings
 from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
+from pullpush.protocol.audit import AuditEvent
 from pullpush.protocol.batch_norm import BatchNormState
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
@@ -123,6 +124,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     """Present in a calibration round, which makes no outer step."""
     batch_norm: BatchNormState | None = None
     """None if no layer trains on the fleet's statistics. Releases up to 0.2.3 stored none."""
+    correction_factor: float = 1.0
+    """Each sealed worker multiplies its drift correction by it before it absorbs this round's aggregate."""
 
     @property
     def id(self) -> AttemptId:
@@ -196,6 +199,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     next_deadline_seconds: float | None = None
     pauses: PauseTotals = NO_PAUSES
     """Releases up to 0.2.3 stored none."""
+    audit_events: tuple[AuditEvent, ...] = ()
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None

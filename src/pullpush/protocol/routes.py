@@ -6,6 +6,8 @@ from typing import Generic, TypeVar, get_args
 import msgspec
 
 from pullpush.file_versions import FileVersion
+from pullpush.protocol.audit import AuditorPoll, AuditReport
+from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import (
@@ -66,7 +68,8 @@ _WORKER = ("worker",)
 _COORDINATOR = ("coordinator",)
 _AGGREGATOR = ("aggregator",)
 _OPERATOR = ("operator",)
-_READERS = ("coordinator", "aggregator", "replica", "operator")
+_AUDITOR = ("auditor",)
+_READERS = ("coordinator", "aggregator", "replica", "operator", "auditor")
 
 # Every server
 PING = MessageRoute[None, float]("ping", (*_OPERATOR, *_WORKER))
@@ -89,6 +92,12 @@ SUBMIT_FILE = MessageRoute[list[FileVersion], Membership]("submit-file", (*_OPER
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
 SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
 INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
+POLL_AUDIT = MessageRoute[AuditorPoll, AuditTask | None]("poll-audit", _AUDITOR)
+REPORT_AUDIT = MessageRoute[AuditReport, bool]("report-audit", _AUDITOR)
+PARDON = MessageRoute[set[int], bool]("pardon", _OPERATOR)
+
+# Auditors. The arguments of the path are the audit's id and the round.
+STORE_STATE = Route("store-state", _WORKER)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)

@@ -1,0 +1,95 @@
+"""Messages and stored fields of replay audits. docs/audits.md explains the protocol."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from pullpush.protocol.layout import MAX_TENSOR_COUNT
+
+Text = Annotated[str, Meta(max_length=200)]
+ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=32)]
+"""By name: the device, library versions, thread count and instruction set, on which a round's bits depend."""
+
+
+class ReplayClaim(Struct, frozen=True, kw_only=True):
+    """The part of a contribution's header that makes its round repeatable. A replay must reproduce all of it."""
+
+    state_hash: Annotated[str, Meta(max_length=64)]
+    """Hash of the `CarriedState` from which the round started."""
+    batch_count: Annotated[int, Meta(ge=0, le=2**32)]
+    is_reset: bool
+    """Whether that state is the initial one, which an auditor builds without the worker."""
+    rate_sums: Annotated[bytes, Meta(max_length=4 * MAX_TENSOR_COUNT)]
+    """float32 [parameter tensor]: the learning rate summed over the steps. Finite and not negative."""
+
+
+class StateRequest(Struct, frozen=True, kw_only=True):
+    """Tells a worker to send the state from which it started `round` to an auditor, which it dials itself."""
+
+    audit_id: int
+    round: int
+    auditor: str
+    """The name in the auditor's certificate."""
+    host: str
+    port: int
+
+
+class AuditOrder(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Leader to one worker, in each announcement of an audited run."""
+
+    retained_rounds: tuple[int, ...] = ()
+    """The rounds whose starting states it must keep, beside those of its newest contributions."""
+    must_reset: bool = False
+    requests: tuple[StateRequest, ...] = ()
+
+
+class AuditorPoll(Struct, frozen=True, kw_only=True):
+    """Auditor to leader: a heartbeat, which also asks for an audit if `has_idle_slot`."""
+
+    incarnation: str
+    environment: ReplayEnvironment
+    running_audit_ids: tuple[int, ...] = ()
+    """The leader treats any other audit of this auditor as lost."""
+    has_idle_slot: bool = True
+
+
+class AuditReport(Struct, frozen=True, kw_only=True):
+    """Auditor to leader: the result of one audit. It may be delivered twice."""
+
+    audit_id: int
+    outcome: Literal["match", "mismatch", "missing_state", "lost"]
+    mismatched_round: int | None = None
+    correction_sketches: bytes = b""
+    """With `match`: float32 tensor sketches of the drift correction with which the last replay ended."""
+    detail: str = ""
+    """What differed or failed, for the operator."""
+    replay_seconds: float = 0.0
+
+
+class AuditEvent(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A decision about one worker, stored in the record of the first round that commits after it."""
+
+    worker: int
+    host: str
+    verdict: Literal["passed", "repeat", "suspended", "reset", "retired", "convicted", "pardoned"]
+    rounds: tuple[int, ...] = ()
+    """The replayed rounds."""
+    auditor: str = ""
+    detail: str = ""
+
+
+class AuditStatus(Struct, frozen=True, kw_only=True):
+    """The leader's view of the audits, for `status` and the metrics."""
+
+    live_auditors: list[str] = []
+    absent_auditors: list[str] = []
+    running_audit_count: int = 0
+    verdict_counts: dict[str, int] = {}
+    """By `AuditEvent.verdict`, in the whole run."""
+    convicted_workers: list[int] = []
+    suspended_workers: list[int] = []
+    """Those that have no weight until an audit passes."""
+    unaudited_workers: list[int] = []
+    """Those whose shard has had no auditor for so long that the run is degraded."""
+    verified_rounds: list[int] = []
+    """By worker index: its newest round that passed an audit, or 0."""
