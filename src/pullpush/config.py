@@ -172,11 +172,13 @@ class Config:
         self.run = document.run
         self.algorithm = document.algorithm
         self.servers = {server.name: server for server in document.servers}
+        self.auditors = {auditor.name: auditor for auditor in document.auditors}
         self.worker_count = sum(group.count for group in document.workers)
         self.undrained_count = self.worker_count - drained_count
         self.revoked_workers = frozenset(self.run.revoked_workers or ())
         self.revoked_hosts = frozenset(entry.host for entry in document.revoked)
-        if problem := self._find_run_problem() or self._find_worker_problem() or self._find_server_problem():
+        problem = self._find_run_problem() or self._find_worker_problem() or self._find_server_problem()
+        if problem := problem or self._find_auditor_problem():
             raise ConfigError(f"{path}: {problem}")
 
     @classmethod
@@ -335,6 +337,17 @@ class Config:
                 return f'servers: {count} servers have the {field} "{value}"; each needs its own'
         return None
 
+    def _find_auditor_problem(self) -> str | None:
+        """`init` compares the auditors with the sites and servers, which a committed membership can replace here."""
+        names = set()
+        for index, auditor in enumerate(self.document.auditors):
+            if auditor.host in ("0.0.0.0", "::") or not _is_valid_host(auditor.host):
+                return f"auditors[{index}].host = {auditor.host!r}; use a host name or an IP address, with no port"
+            if auditor.name in names:
+                return f'auditors[{index}].name = "{auditor.name}" is that of another auditor; rename it'
+            names.add(auditor.name)
+        return None
+
 
 def get_worker_name(index: int) -> str:
     """Returns the name of a worker's process."""
@@ -396,7 +409,7 @@ def _explain_validation_error(message: str) -> str:
     message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
         tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}
-        tables |= {"gate": GateSettings, "spares": SpareSpec, "revoked": RevokedHost}
+        tables |= {"gate": GateSettings, "spares": SpareSpec, "auditors": AuditorSpec, "revoked": RevokedHost}
         fields = tables.get(unknown[2], ClusterFile).__struct_fields__
         return f"{message}; {_suggest_choice(unknown[1], fields)}"
     if invalid := re.search(r"Invalid enum value '?(.*?)'? - at `.*\.(\w+)`", message):

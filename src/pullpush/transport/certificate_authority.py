@@ -1,6 +1,7 @@
 """Issues a run's certificates. Servers and workers never import this module, which loads `cryptography`."""
 
 import ipaddress
+import secrets
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from pullpush.config import Config
 from pullpush.files import create_directory, write_durably
 from pullpush.transport.credentials import (
+    AUDIT_SECRET_BYTE_COUNT,
+    AUDIT_SECRET_FILE,
     AUTHORITY,
     ETCD_AUTHORITY,
     ETCD_CLIENT,
@@ -27,7 +30,7 @@ VALIDITY_DAYS = 365
 
 
 def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
-    """Writes the authorities, the sketch seed and one file per identity of `config`. Existing files are kept."""
+    """Writes the authorities, the secrets and one file per identity of `config`. Existing files are kept."""
     directory = config.credentials_directory
     create_directory(directory, 0o700)
     now = datetime.now(UTC)
@@ -42,7 +45,10 @@ def create_credentials(config: Config, sketch_seed: int | None = None) -> None:
             write_secret(f"{authority}.pem", certificate)
     if not (directory / SKETCH_SEED_FILE).exists():
         write_secret(SKETCH_SEED_FILE, generate_sketch_seed() if sketch_seed is None else str(sketch_seed).encode())
+    if config.auditors and not (directory / AUDIT_SECRET_FILE).exists():
+        write_secret(AUDIT_SECRET_FILE, secrets.token_hex(AUDIT_SECRET_BYTE_COUNT).encode())
     hosts = {Identity(server.role, server.name): server.host for server in config.servers.values()}
+    hosts |= {Identity("auditor", auditor.name): auditor.host for auditor in config.auditors.values()}
     for identity in (OPERATOR, ETCD_CLIENT, *hosts, *list_worker_identities(config)):
         if not (directory / identity.file_name).exists():
             extensions = _list_extensions(identity, hosts.get(identity))

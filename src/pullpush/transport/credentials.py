@@ -4,6 +4,7 @@ etcd has a certificate authority of its own, so no worker's certificate is valid
 """
 
 import os
+import re
 import secrets
 import ssl
 from dataclasses import dataclass, field
@@ -15,6 +16,8 @@ from pullpush.errors import ConfigError
 AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 SKETCH_SEED_FILE = "sketch.seed"
+AUDIT_SECRET_FILE = "audit.secret"
+AUDIT_SECRET_BYTE_COUNT = 32
 HOST_VARIABLE = "PULLPUSH_HOST"
 HOST_URI_PREFIX = "pullpush:host:"
 """A worker host's certificate has its name in a URI, since a common name is limited to 64 bytes."""
@@ -115,7 +118,7 @@ def _is_seed_intact(content: bytes) -> bool:
 
 
 def read_sketch_seed(config: Config) -> int:
-    """Returns the secret that only aggregators have. Raises ConfigError if its file is damaged.
+    """Returns the secret that only aggregators and auditors have. Raises ConfigError if its file is damaged.
 
     An aggregator with another seed would make its site's updates look unrelated to all others.
     """
@@ -127,3 +130,12 @@ def read_sketch_seed(config: Config) -> int:
             "If no copy is intact, write the same secret number of 30 digits to that file on every aggregator's host"
         )
     return int(content)
+
+
+def read_audit_secret(config: Config) -> bytes:
+    """Returns the secret from which coordinators pick the rounds to audit. Raises ConfigError if it is damaged."""
+    path = get_credentials_path(config, AUDIT_SECRET_FILE)
+    content = path.read_bytes().strip()
+    if not re.fullmatch(b"[0-9a-f]{%d}" % (2 * AUDIT_SECRET_BYTE_COUNT), content):
+        raise ConfigError(f"{path} is damaged; copy it from the directory of `pullpush init`, or delete it there first")
+    return bytes.fromhex(content.decode())

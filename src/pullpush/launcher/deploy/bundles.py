@@ -13,12 +13,13 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from pullpush import files
-from pullpush.config import CLUSTER_FILE_NAME, Config, RunSettings, ServerSpec
+from pullpush.config import CLUSTER_FILE_NAME, AuditorSpec, Config, RunSettings, ServerSpec
 from pullpush.errors import ConfigError
 from pullpush.file_versions import EARLIER_MOVE_FILE_NAMES, VERSIONS_FILE_NAME, add_counters
 from pullpush.launcher.topology import get_replica_client_identity, get_worker_indices
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import (
+    AUDIT_SECRET_FILE,
     AUTHORITY,
     ETCD_AUTHORITY,
     ETCD_CLIENT,
@@ -65,7 +66,14 @@ def list_server_credentials(config: Config, server: ServerSpec) -> set[str]:
         return names | {SKETCH_SEED_FILE}
     if server.role == "etcd":
         return names | {f"{ETCD_AUTHORITY}.pem", get_replica_client_identity(config, server).file_name}
+    if server.role == "coordinator" and config.auditors:
+        names.add(AUDIT_SECRET_FILE)
     return names | {f"{ETCD_AUTHORITY}.pem", ETCD_CLIENT.file_name}
+
+
+def list_auditor_credentials(auditor: AuditorSpec) -> set[str]:
+    """Returns the names of the credential files that one auditor reads."""
+    return {f"{AUTHORITY}.pem", Identity("auditor", auditor.name).file_name, SKETCH_SEED_FILE}
 
 
 def list_host_identities(config: Config) -> dict[str, list[Identity]]:
@@ -91,6 +99,8 @@ def list_bundles(config: Config) -> list[Bundle]:
     server_names: dict[str, set[str]] = defaultdict(set)
     for server in config.servers.values():
         server_names[server.host] |= list_server_credentials(config, server)
+    for auditor in config.auditors.values():  # An auditor is as trusted as a server.
+        server_names[auditor.host] |= list_auditor_credentials(auditor)
     first_server_hosts = {host for host in server_names if not _is_worker_bundle(config, host)}
     bundles = []
     for host, names in server_names.items():

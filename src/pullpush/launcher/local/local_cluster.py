@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import (
     CLUSTER_FILE_NAME,
+    AuditorSpec,
     ClusterFile,
     Config,
     GateSettings,
@@ -61,6 +62,14 @@ def plan_worker_groups(
 def plan_spares(spare_count: int) -> tuple[SpareSpec, ...]:
     """Returns spares for one worker each. They are on this machine, so they can read the shards of every site."""
     return tuple(SpareSpec(host=f"spare-{number}") for number in range(spare_count))
+
+
+def plan_auditors(auditor_count: int, ports: PortReservations) -> tuple[AuditorSpec, ...]:
+    """Returns auditors on this machine, where they can read the shards of every site."""
+    return tuple(
+        AuditorSpec(name=f"auditor-{number}", host=LOOPBACK, port=ports.allocate_port())
+        for number in range(auditor_count)
+    )
 
 
 def list_replica_stores(config: Config) -> list[Store]:
@@ -120,6 +129,7 @@ class LocalCluster:
         shard_sizes: Sequence[float] | None = None,
         sketch_seed: int | None = None,
         spare_count: int = 0,
+        auditor_count: int = 0,
     ) -> Self:
         """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
         ports = PortReservations()
@@ -133,6 +143,7 @@ class LocalCluster:
             servers=servers,
             workers=workers,
             spares=plan_spares(spare_count),
+            auditors=plan_auditors(auditor_count, ports),
         )
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
         create_credentials(cluster.config, sketch_seed)
