@@ -11,11 +11,6 @@ from pullpush.algorithm.audit.spares import replace_worker
 from pullpush.algorithm.audit.state import create_state
 from pullpush.algorithm.audit.verdicts import DEGRADED_ROUND_COUNT, Outcome, Verdict, list_unaudited_workers
 from pullpush.algorithm.audit.weights import find_weightless
-from pullpush.algorithm.rules import RULES
-
-
-def test_users_cannot_select_a_rule_that_nothing_verifies():
-    assert not [path for path in RULES.values() if "audit" in path]
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 3, 9, 40, 300])

@@ -106,6 +106,8 @@ class Membership(Struct, frozen=True, kw_only=True, omit_defaults=True):
         pacing = msgspec.structs.asdict(self.pacing) if self.pacing else {}
         run = msgspec.structs.replace(config.run, quorum=self.quorum, revoked_workers=None, **pacing)
         document = msgspec.structs.replace(config.document, run=run, workers=tuple(groups), spares=())
+        if self.roster and self.roster.auditors and document.auditors:  # A file with another rule must stay valid.
+            document = msgspec.structs.replace(document, auditors=self.roster.auditors)
         return Config(document, config.path, len(self.roster.drained_indices) if self.roster else 0)
 
 

@@ -38,6 +38,8 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     channels: tuple[str, ...] = ("buffers",)
     seed: int = 0
     """Decides the order and the augmentation of every worker's batches. Releases up to 0.2.3 stored none."""
+    rule_version: int = 0
+    """The `AggregationRule.version` with which the run started. Releases up to 0.3.0 stored none."""
 
     def __post_init__(self) -> None:
         # msgspec omits a value only if it is the default object itself, and not if it is merely equal.

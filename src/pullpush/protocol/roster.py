@@ -3,11 +3,11 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import cached_property
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from msgspec import Struct
 
-from pullpush.config import Config
+from pullpush.config import AuditorSpec, Config
 
 DEFAULT_TAKEOVER_SECONDS = 60.0
 
@@ -16,7 +16,7 @@ Revocation = str | int
 
 
 class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """A host that starts with no index. Only one with the role `spare` takes any over."""
+    """A host that starts with no index."""
 
     host: str
     site: str | None = None
@@ -24,7 +24,6 @@ class Spare(Struct, frozen=True, kw_only=True, omit_defaults=True):
     count: int = 1
     used_count: int = 0
     """It takes over another index only while this is below `count`."""
-    role: Literal["spare", "auditor"] = "spare"
 
 
 class Handover(NamedTuple):
@@ -43,6 +42,8 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     handovers: tuple[Handover, ...] = ()
     """Every one since round 0, oldest first."""
     spares: tuple[Spare, ...] = ()
+    auditors: tuple[AuditorSpec, ...] = ()
+    """The leader gives audits to these only, and accepts no other's reports."""
     revoked_hosts: tuple[str, ...] = ()
     drained_indices: tuple[int, ...] = ()
     """Those that the operator has taken out of use. No host may use them."""
@@ -56,6 +57,7 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         return cls(
             listed_hosts=tuple(config.worker_hosts),
             spares=tuple(Spare(host=spec.host, site=spec.site, count=spec.count) for spec in config.document.spares),
+            auditors=config.document.auditors,
             revoked_hosts=tuple(sorted(config.revoked_hosts)),
             takeover_seconds=config.run.takeover_seconds or DEFAULT_TAKEOVER_SECONDS,
         )

@@ -72,6 +72,7 @@ def plan_edit(committed: Membership, proposed: Membership, algorithm: AlgorithmS
         roster,
         listed_hosts=listed.listed_hosts,
         spares=tuple(replace(spare, used_count=used_counts.get(spare.host, 0)) for spare in listed.spares),
+        auditors=listed.auditors,
         revoked_hosts=tuple(sorted(revoked_hosts)),
         pending_indices=(*roster.pending_indices, *added_indices),
         takeover_seconds=listed.takeover_seconds,
@@ -205,9 +206,7 @@ def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waitin
     available_hosts = set(waiting_hosts).difference(roster.revoked_hosts, roster.group_by_host(vacant))
     for index in sorted(vacant):
         spares = [
-            spare
-            for spare in roster.spares
-            if spare.role == "spare" and spare.used_count < spare.count and spare.site in (None, sites[index])
+            spare for spare in roster.spares if spare.used_count < spare.count and spare.site in (None, sites[index])
         ]
         spares.sort(key=lambda spare: (spare.used_count == 0, spare.site is None))
         candidates = *(spare.host for spare in spares), roster.listed_hosts[index]

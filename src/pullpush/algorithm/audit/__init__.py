@@ -1,7 +1,5 @@
 """The aggregation rule of a run whose workers' rounds are replayed by trusted auditors. See journal/audit-rule.md.
 
-Only the simulator calls it so far, and `algorithm.rule` cannot select it: without auditors it protects little.
-
 Every function takes an `AuditState` and returns a new one, without I/O, a clock or randomness of its own:
 
 - `weights.weigh_round`, once per round;

@@ -11,6 +11,7 @@ if TYPE_CHECKING:
 
 RULES = {
     "spectral": "pullpush.algorithm.rules.spectral:SpectralRule",
+    "audited": "pullpush.algorithm.rules.audited:AuditedRule",
     "trimmed_mean": "pullpush.algorithm.rules.coordinate_wise:TrimmedMeanRule",
     "median": "pullpush.algorithm.rules.coordinate_wise:MedianRule",
     "mean": "pullpush.algorithm.rules.mean:MeanRule",

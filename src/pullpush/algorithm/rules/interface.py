@@ -64,6 +64,8 @@ class RuleResult:
 class AggregationRule(ABC):
     """Turns the measurements of a round's contributions into weights. Instances hold no state between rounds."""
 
+    version = 1
+    """Stored in the manifest. Raise it with each change of the weights that the same inputs get."""
     sketch_size = SKETCH_SIZE
     """The length of the sketches of `create_sketcher`."""
     caps_shard_weights = False

@@ -11,6 +11,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.outer import get_default_optimizer_kind
+from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.concurrency import wait_for_future
 from pullpush.config import Config
@@ -227,6 +228,7 @@ def _create_first_record(config: Config, membership: Membership, epoch: int, gen
         outer_optimizer=get_default_optimizer_kind(),
         channels=tuple(CHANNELS),
         seed=config.run.seed or 0,
+        rule_version=create_rule(config.algorithm).version,
     )
     commit = Commit(
         round=0,

@@ -85,7 +85,7 @@ class RosterKeeper:
         hung = (connected if is_overdue else connected & fleet.missing) - state.contributions.keys()
         hung -= state.forked_workers
         absent = set(range(len(roster.hosts))) - run.revoked - connected
-        spares = {spare.host for spare in roster.spares if spare.role == "spare"} - run.revocations
+        spares = {spare.host for spare in roster.spares} - run.revocations
         free_spares = {host for host in spares if is_host_waiting(roster, host)}
         waiting_spares = free_spares & self._presence.list_reporting_hosts(time.monotonic())
         absent_spares: dict[str, list[int]] = {
