@@ -67,10 +67,26 @@ The main job's step is 26 ms. `torch.manual_seed` is called only once a round, s
 - A tester found two gaps. A `DataLoader` subclass with `set_epoch` and a fixed order, as Accelerate's, started again; its samplers show that order, so it now skips. And a generator inside a `Subset` or a transform was not
   seeded, so a restart repeated its augmentation.
 
+## An order that ignores the epoch number (WRONG-260)
+
+The first version trusted `set_epoch` to change a stream's order, and began a new epoch at a restart. A Hugging Face stream has that method even without `shuffle`, so it started again from its first sample.
+A sampler that counts its own epochs likewise returned to its first shuffle.
+
+| Option | Why not |
+|---|---|
+| Compare the first batches of two epochs | It is the probe again. A private augmentation makes a fixed order look shuffled. |
+| Store the hash of the first batch | Seeded augmentation changes it, and a new host lacks it. |
+| Skip for at most 30 s, as 0.2.3 did | A large shard still repeats. |
+| Refuse a stream unless the script states that it shuffles | It breaks every correct script with a stream. |
+| **Begin a new epoch, and also skip to the position within it** | Exact for both kinds. A restart loads up to one epoch, or two if the stream has no length. |
+
+I had rejected skipping because it can take hours. That is true only of a stream that is longer than the run; a shard of the main job is ten rounds long. Such a script passes `allow_repeats=True`, which skips nothing.
+The Hugging Face Trainer has the same default.
+
+A sampler of the script's own without `set_epoch` is drawn through the earlier epochs, which loads no sample. If the worker reopens an epoch, as after a second `iterate`, that sampler is one epoch ahead, and a restart then uses one whole shuffle a second time.
+
 ## What remains
 
-- WRONG-260: a stream whose `set_epoch` does not change its order starts again after a restart, where 0.2.3 skipped it for up to 30 s. So does a sampler that counts its own epochs, as before.
-  Only a probe could tell. Always skipping would be exact, but would load every earlier batch of a stream that shuffles correctly, for hours if it is large. An expected failure has both cases.
 - A fixed order or a function repeats the batches by which the worker was ahead, unless `batches_per_step` accounts for them. The true position is lost with the host.
 - A sample on which the dataset raises now ends every restart in that round, where a new shuffle used to postpone it to a later point.
 - torchdata 0.11's `StatefulDataLoader` was run by hand in four configurations. The suite has a stand-in, since torchdata is no dependency.

@@ -376,7 +376,7 @@ class EpochStream(IterableDataset):
 @pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}], ids=str)
 def test_stream_with_set_epoch_gets_a_new_order_in_each_epoch_and_after_each_restart(options):
     values = []
-    for first_round in (1, 2, 3):
+    for first_round in (1, 5, 9):  # A restart skips its position within an epoch, which is 0 in these rounds.
         values += list_values(read_batches(DataLoader(EpochStream(), 10, **options), first_round, 8))
     epochs = {tuple(values[start : start + 200]) for start in range(0, 1200, 200)}
     assert [sorted(epoch) for epoch in epochs] == [VALUES] * 6
@@ -427,14 +427,28 @@ class UnshuffledStream(OrderedStream):
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-260: only a probe shows that the epoch is ignored")
+class LateCountingSampler:
+    epoch = 0
+
+    def __iter__(self):
+        yield from np.random.default_rng(self.epoch).permutation(VALUES)[:70].tolist()
+        self.epoch += 1
+
+
+@pytest.mark.parametrize("first_round", [2, 4, 11])
 @pytest.mark.parametrize(
     "create_loader",
-    [lambda: DataLoader(UnshuffledStream(), 10), lambda: DataLoader(VALUES, 10, sampler=CountingSampler())],
-    ids=["stream", "sampler"],
+    [
+        lambda: DataLoader(UnshuffledStream(), 10),
+        lambda: DataLoader(VALUES, 10, sampler=CountingSampler()),
+        lambda: DataLoader(VALUES, 10, sampler=LateCountingSampler()),
+    ],
+    ids=["stream", "sampler", "sampler-without-length"],
 )
-def test_restart_repeats_nothing_if_the_order_ignores_the_epoch_number(create_loader):
-    assert list_values(read_batches(create_loader(), 2, 1)) != list_values(read_batches(create_loader(), 1, 1))
+def test_restart_repeats_nothing_if_the_order_ignores_the_epoch_number(create_loader, first_round):
+    """WRONG-260"""
+    expected = read_batches(create_loader(), 1, first_round + 1)[-2 * LOCAL_STEPS :]
+    assert list_values(read_batches(create_loader(), first_round, 2)) == list_values(expected)
 
 
 def test_stream_that_consumes_a_queue_loses_no_batch():
@@ -466,7 +480,9 @@ def test_restart_opens_only_one_epoch_of_a_stream_that_holds_a_file_lock(tmp_pat
     if kind == "set_epoch":
         loader.dataset.set_epoch = lambda _: None
     source = (lambda _: loader) if kind == "function" else loader
-    assert list_values(read_batches(source, 2, 4, allow_repeats=kind == "allow_repeats")) == VALUES
+    expected = VALUES[50:] if kind == "set_epoch" else VALUES
+    batches = read_batches(source, 2, len(expected) // 50, allow_repeats=kind == "allow_repeats")
+    assert list_values(batches) == expected
 
 
 class StatefulLoader(DataLoader):

@@ -2,8 +2,10 @@
 
 import itertools
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Protocol, TypeVar
 
 import numpy as np
@@ -109,12 +111,14 @@ class _MapStyleSource(BatchSource):
         super().__init__(loader, seeds, batches_per_step)
         self._sampler = loader.sampler if loader.batch_sampler is None else loader.batch_sampler
         self._seeded_loader = SeededLoader(loader, seeds)
+        self._may_count_epochs = any(map(_may_count_epochs, _list_components(loader)[2:]))
+        self._opened_epoch_count = 0
 
     def locate_position(self, position: int) -> tuple[int, int]:
         return _divide_position(position, self._sampler)
 
     def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
-        keys = _skip_to_cursor(self._generate_keys, cursor)
+        keys = _skip_to_cursor(partial(self._generate_keys, cursor), cursor)
         self._seeds.seed_global_generators(Purpose.EPOCH, cursor.epoch_number, 1)  # The loader seeds its workers.
         for batch in self._seeded_loader.load_batches(cursor.epoch_number, keys):
             self._seeds.seed_global_generators(Purpose.STEP, cursor.epoch_number, cursor.offset)
@@ -123,26 +127,33 @@ class _MapStyleSource(BatchSource):
     def close(self) -> None:
         self._seeded_loader.close()
 
-    def _generate_keys(self, epoch: int) -> Iterator[BatchKey]:
+    def _generate_keys(self, cursor: Cursor, epoch: int) -> Iterator[BatchKey]:
+        if self._may_count_epochs:
+            for skipped_epoch in range(self._opened_epoch_count, cursor.epoch):
+                self._begin_epoch(skipped_epoch)
+                deque(self._sampler, maxlen=0)
+        self._opened_epoch_count = max(self._opened_epoch_count, cursor.epoch) + 1
         self._begin_epoch(epoch)
         batches = self._seed_items(self._sampler, Purpose.SAMPLER, epoch)
         return (BatchKey(epoch, offset, indices) for offset, indices in enumerate(batches))
 
 
 class _StreamSource(BatchSource):
-    """A restart begins a new epoch, whose number is above that of any earlier one, or skips within a fixed order."""
+    """A restart begins an epoch whose number is above that of any earlier one.
+
+    `set_epoch` need not change the order, so the restart also loads and discards the batches before its position.
+    """
 
     def locate_position(self, position: int) -> tuple[int, int]:
-        if self._has_fixed_order():
-            return _divide_position(position, self.loader)
-        return position // self._batches_per_step, 0
+        offset = 0 if self._has_shuffling_sampler() else _divide_position(position, self.loader)[1]
+        return position // self._batches_per_step, offset
 
-    def _has_fixed_order(self) -> bool:
+    def _has_shuffling_sampler(self) -> bool:
         """Only a map-style dataset's order is known: a subclass of DataLoader still takes it from its samplers."""
         if not isinstance(self.loader, DataLoader) or isinstance(self.loader.dataset, IterableDataset):
             return False
         samplers = _list_components(self.loader)[2:]
-        return not any(hasattr(part, "generator") or getattr(part, "shuffle", False) for part in samplers)
+        return any(hasattr(part, "generator") or getattr(part, "shuffle", False) for part in samplers)
 
     def read_epoch(self, cursor: Cursor) -> Iterator[Any]:
         return _skip_to_cursor(self._generate_batches, cursor)
@@ -154,14 +165,19 @@ class _StreamSource(BatchSource):
         return self._seed_items(self.loader, Purpose.STEP, epoch)
 
 
+class _RepeatingSource(_StreamSource):
+    """The script has passed `allow_repeats`, so a restart skips nothing."""
+
+    def locate_position(self, position: int) -> tuple[int, int]:
+        return position // self._batches_per_step, 0
+
+
 class _StatefulSource(_StreamSource):
     """torchdata's StatefulDataLoader. The script may save its state, so the batches must come from the loader."""
 
     def locate_position(self, position: int) -> tuple[int, int]:
         if self.loader.next_iter_state is not None:
             return position // self._batches_per_step, 0
-        if isinstance(self.loader.dataset, IterableDataset) and not _has_set_epoch(self.loader.dataset):
-            return 0, position
         return super().locate_position(position)
 
 
@@ -200,14 +216,16 @@ def select_source(loader: Loader[Any], seeds: Seeds, batches_per_step: int, *, a
         if not callable(loader):
             raise ConfigError(f"iterate() takes a loader or a function create_batches(start_step), not {loader!r:.80}")
         source_class = _FunctionSource
-    elif allow_repeats or _has_set_epoch(loader) or _has_set_epoch(dataset):
+    elif allow_repeats:
+        source_class = _RepeatingSource
+    elif _has_set_epoch(loader) or _has_set_epoch(dataset):
         source_class = _StreamSource
     else:
         name = type(loader).__name__ + (f" of {type(dataset).__name__}" if is_data_loader else "")
         raise ConfigError(
             f"iterate() cannot position its loader ({name}), so a restarted worker would repeat its first batches. "
-            "Pass a map-style DataLoader or a list without any wrapper, a stream whose set_epoch(epoch) changes its "
-            "order, or a function create_batches(start_step) that returns the batches from that step on. If repeats "
+            "Pass a map-style DataLoader or a list without any wrapper, a stream with set_epoch(epoch), "
+            "or a function create_batches(start_step) that returns the batches from that step on. If repeats "
             "are impossible or harmless, as with a queue, pass allow_repeats=True"
         )
     return source_class(loader, seeds, batches_per_step)
@@ -219,6 +237,11 @@ def _is_indexable_only(loader: object) -> bool:
 
 def _has_set_epoch(component: object) -> bool:
     return callable(getattr(component, "set_epoch", None))
+
+
+def _may_count_epochs(sampler: object) -> bool:
+    """Returns whether `sampler` is the script's own, and cannot be told the epoch."""
+    return sampler is not None and not (_has_set_epoch(sampler) or type(sampler).__module__.startswith("torch."))
 
 
 def _list_components(loader: object) -> list[Any]:
