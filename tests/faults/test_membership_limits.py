@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.faults.cluster import FaultCluster
 from harness.faults.server_changes import replace_host
 from pullpush.protocol.roster_changes import count_contributors
@@ -21,9 +19,6 @@ def test_default_quorum_does_not_depend_on_which_added_worker_contributes_first(
     assert membership.quorum == create_membership(hosts).quorum
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="HANG-260: a refused worker does not learn a moved leader's address"
-)
 def test_drained_worker_exits_although_the_leader_has_moved(tmp_path):
     with FaultCluster(tmp_path, has_host_per_site=True, workers_per_site=1, quorum=2) as cluster:
         cluster.start_all()

@@ -99,8 +99,10 @@ class Connection:
                 return message
         except UnavailableError as error:
             self._last_problem = str(error)
-            # A refused upgrade has no body, so a plain request asks for the reason.
+            # A refused upgrade has no body, so a plain request asks for the reason. Only the leader gives a final one,
+            # and its address may have changed.
             if getattr(error.__cause__, "status", None) == 409:
+                await self.transport.exchange_servers(name)
                 await self._call_join(name)
             return None
         finally:
