@@ -14,6 +14,7 @@ from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, 
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.training_metrics import MetricValues
 
 PROTOCOL_VERSION = 8
 
@@ -119,6 +120,8 @@ class ContributionHeader(Struct, frozen=True, kw_only=True):
     batch_norm: BatchNormReport | None = None
     replay: ReplayClaim | None = None
     """Required in an audited run."""
+    metrics: MetricValues = {}
+    """From `log_metrics`. A replay does not compare them."""
 
     @property
     def loop_seconds(self) -> float:
