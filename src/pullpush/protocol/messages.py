@@ -273,6 +273,8 @@ class ReplicaStatus(Struct, frozen=True):
     free_bytes: int
     is_loaded: bool = True
     """False until it has read its disk. Until then, a `head` of None does not mean that the disk is empty."""
+    missing_rounds: tuple[tuple[int, int], ...] = ()
+    """The first and the last round of each range up to `head` whose aggregates or snapshots it has yet to copy."""
     is_diverged: bool = False
     """Whether it holds rounds that the run did not continue from. It then takes no part until it is emptied."""
     is_resumed: bool = False
