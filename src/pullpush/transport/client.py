@@ -62,6 +62,8 @@ class Transport:
     def __init__(self, config: Config, identity: Identity) -> None:
         self._is_worker = identity.role == "worker"
         self.known_servers = KnownServers(config, identity.role)
+        self.auditor_addresses: dict[str, tuple[str, int]] = {}
+        """By `Identity.dns_name`, which requests take in place of a server's name."""
         self._has_response = False
         self._connect_timeouts: dict[str, float] = {}
         connector = aiohttp.TCPConnector(
@@ -133,6 +135,9 @@ class Transport:
         )
 
     def _get_address(self, server: str, path: str) -> dict[str, Any]:
+        if address := self.auditor_addresses.get(server):
+            url = URL.build(scheme="https", host=address[0], port=address[1], path=path)
+            return {"url": url, "server_hostname": server}
         if (spec := self.config.servers.get(server) or self.get_replicas().get(server)) is None:
             raise UnavailableError(f"{server} is not in {self.config.path}")
         url = URL.build(scheme="https", host=spec.host, port=spec.port, path=path)

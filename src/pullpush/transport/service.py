@@ -119,8 +119,7 @@ class Service(ABC):
 
     def __init__(self, config: Config, name: str) -> None:
         self.name = name
-        self.spec = config.servers[name]
-        self.identity = Identity(self.spec.role, name)
+        self.identity, self._listen_address = self._find_endpoint(config)
         self.transport = Transport(config, self.identity)
         self.membership_config = MembershipConfig()
         self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
@@ -131,6 +130,11 @@ class Service(ABC):
         self.add_message_route(routes.PING, self._handle_ping)
         self.add_route(routes.PROBE, self._handle_probe)
         self.add_message_route(routes.MEASURE, self._handle_measure)
+
+    def _find_endpoint(self, config: Config) -> tuple[Identity, tuple[str, int]]:
+        """Returns this process's identity, and the address on which it listens."""
+        self.spec = spec = config.servers[self.name]
+        return Identity(spec.role, self.name), (spec.listen_host or spec.host, spec.listen_port or spec.port)
 
     @property
     def config(self) -> Config:
@@ -188,7 +192,7 @@ class Service(ABC):
         """Listens and runs until cancelled."""
         context = create_tls_context(self.config, self.identity, is_server=True)
         context.num_tickets = 0
-        address = self.spec.listen_host or self.spec.host, self.spec.listen_port or self.spec.port
+        address = self._listen_address
         try:
             listener = create_listener(*address)
         except OSError as error:

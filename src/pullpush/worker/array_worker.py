@@ -9,13 +9,14 @@ from collections.abc import Iterable, Mapping
 from os import PathLike
 from typing import Any, Self
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.errors import ConfigError
+from pullpush.protocol.audit import ReplayClaim
 from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormReport
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
@@ -204,6 +205,7 @@ class ArrayWorker:
         schedule_digest: str = "",
         batch_norm: BatchNormReport | None = None,
         clipped_step_count: int = 0,
+        replay: ReplayClaim | None = None,
     ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
@@ -230,7 +232,7 @@ class ArrayWorker:
         if not self._is_superseded():
             self.arrays.record_work(current, step_count, learning_rate_sums)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
-            header = msgspec.structs.replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count)
+            header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             refusal = self._upload_until_commit(header)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":

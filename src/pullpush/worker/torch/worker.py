@@ -1,7 +1,6 @@
 """The worker API for a PyTorch training loop."""
 
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
 from os import PathLike
 from typing import Self
 
@@ -19,6 +18,7 @@ from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.distributed import check_single_process
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
+from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
 from pullpush.worker.torch.schedule import Schedule
 from pullpush.worker.torch.schedule_checks import (
     Scheduler,
@@ -87,8 +87,6 @@ class Worker:
         self.index = self.array_worker.index
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
         self._model = model
-        self._on_round_start = on_round_start
-        self._on_round_end = partial(on_round_end, self.array_worker) if on_round_end else None
         self._initial_samples = sample_parameters(model)
         run = self.config.run
         schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
@@ -96,6 +94,7 @@ class Worker:
         self._local_round = LocalRound(
             model, optimizer, self.array_worker.arrays, self.index, schedule, self._batch_norm, self._data
         )
+        self._driver = RoundDriver(self.array_worker, self._local_round, RoundHooks(on_round_start, on_round_end))
 
     @property
     def round(self) -> Round | None:
@@ -116,6 +115,7 @@ class Worker:
 
     def close(self) -> None:
         """Leaves the run and detaches from the optimizer and the scheduler."""
+        self._driver.close()
         self._local_round.close()
         self.array_worker.close()
 
@@ -140,31 +140,11 @@ class Worker:
                 check_single_process(self._model)
                 if not self._local_round.has_trial_step and self.array_worker.verified_commit.round == 0:
                     check_initial_values(self._model, self._initial_samples)
-                self._begin_round()
+                self._driver.begin_round()
             try:
                 while self.round:
-                    yield from self._local_round.iterate(self._is_round_over)
-                    self._finish_round()
-                    self._begin_round()
+                    yield from self._local_round.iterate(self._driver.is_round_over)
+                    self._driver.finish_round()
+                    self._driver.begin_round()
             finally:
                 self._data.suspend()
-
-    def _is_round_over(self, step_count: int) -> bool:
-        return self.array_worker.is_round_over(step_count)
-
-    def _begin_round(self) -> None:
-        current = self.array_worker.wait_for_round()
-        if current and self._on_round_start:
-            self._on_round_start(current, self._local_round.export_state(current))
-        self._local_round.begin(current)
-
-    def _finish_round(self) -> None:
-        work = self._local_round.finish(self._on_round_end)
-        outcome = self.array_worker.finish_round(
-            work.step_count,
-            work.learning_rate_sums,
-            schedule_digest=work.schedule_digest,
-            batch_norm=work.batch_norm,
-            clipped_step_count=work.clipped_step_count,
-        )
-        self._local_round.apply_outcome(outcome)
