@@ -2,13 +2,20 @@
 
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta, Struct
 
+from pullpush.files import compute_hash
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 Text = Annotated[str, Meta(max_length=200)]
 ReplayEnvironment = Annotated[dict[Text, Text], Meta(max_length=32)]
 """By name: the device, library versions, thread count and instruction set, on which a round's bits depend."""
+
+
+def compute_environment_hash(environment: ReplayEnvironment) -> str:
+    """Returns the `environment_hash` of a claim."""
+    return compute_hash(msgspec.json.encode(environment, order="sorted"))[:16]
 
 
 class ReplayClaim(Struct, frozen=True, kw_only=True):
@@ -21,6 +28,10 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """Whether that state is the initial one, which an auditor builds without the worker."""
     rate_sums: Annotated[bytes, Meta(max_length=4 * MAX_TENSOR_COUNT)]
     """float32 [parameter tensor]: the learning rate summed over the steps. Finite and not negative."""
+    environment_hash: Annotated[str, Meta(max_length=16)] = ""
+    """Only an auditor with the same hash gets this worker's rounds."""
+    gain_factor: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
+    """The worker's `Round.gain_factor`. A replay uses the one in its task, which the leader has checked."""
 
 
 class StateRequest(Struct, frozen=True, kw_only=True):

@@ -15,6 +15,8 @@ class AuditedContribution(Struct, frozen=True, kw_only=True):
     """The worker's `Round.gain_factor` in that round."""
     next_state_hash: str | None = None
     """The `state_hash` of the worker's next contribution, unless there is none yet or it is a reset."""
+    next_round: int | None = None
+    """The round of the contribution that has `next_state_hash`."""
 
 
 class AuditTask(Struct, frozen=True, kw_only=True):

@@ -3,9 +3,11 @@
 import asyncio
 
 import msgspec
+import numpy as np
 
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.audit import ReplayClaim
 from pullpush.protocol.messages import (
     ContributionHeader,
     Refusal,
@@ -14,6 +16,14 @@ from pullpush.server.aggregator.state import AggregatorState
 from pullpush.server.aggregator.uploads import Uploads
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.transport.service import Call, Service
+
+
+def _check_claim(claim: ReplayClaim | None, tensor_count: int) -> None:
+    if claim is None or len(claim.rate_sums) != 4 * tensor_count:
+        raise RefusedError("wrong-size", f"an audited run needs a replay claim with {tensor_count} rate_sums")
+    rate_sums = np.frombuffer(claim.rate_sums, "<f4")
+    if not (np.isfinite(rate_sums).all() and (rate_sums >= 0).all()):
+        raise RefusedError("non-finite", "rate_sums has a negative or non-finite value")
 
 
 class Admission:
@@ -90,6 +100,8 @@ class Admission:
         if not is_repeat and not config.min_local_steps <= header.steps <= config.run.local_steps:
             limits = f"{config.min_local_steps} to {config.run.local_steps}"
             raise RefusedError("wrong-steps", f"a contribution has {limits} steps, not {header.steps}")
+        if config.algorithm.rule == "audited":
+            _check_claim(header.replay, int(uploads.slicing.layout.block_tensors[-1]) + 1)
         if index not in uploads.slicing.indices:
             raise RefusedError("wrong-size", f"the model has no slice {index}")
         if size != (expected := uploads.slicing.get_payload_size(index, uploads.bits)):

@@ -13,6 +13,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.errors import RefusedError
+from pullpush.files import compute_hash
 from pullpush.protocol.messages import ContributionHeader, Receipt
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.streams import read_into
@@ -38,6 +39,7 @@ class Uploads:
         self.slicing = slicing
         self.bits = settings.upload_bits
         self._sketcher = create_rule(settings).create_sketcher(sketch_seed, slicing.layout.block_tensors)
+        self._is_audited = settings.rule == "audited"
         self.round = -1
         self.held: dict[tuple[int, int], HeldSlice] = {}
         self._arriving: dict[tuple[int, int], asyncio.Task[HeldSlice]] = {}
@@ -106,14 +108,18 @@ class Uploads:
         try:
             await read_into(body, payload)
             if size <= _MAX_INLINE_BYTES:
-                measurements = self._measure_payload(index, payload)
+                measurements, payload_hash = self._inspect_payload(index, payload)
             else:
-                measurements = await asyncio.to_thread(self._measure_payload, index, payload)
+                measurements, payload_hash = await asyncio.to_thread(self._inspect_payload, index, payload)
         except BaseException:
             # The traceback keeps the allocation until a full garbage collection, so each retry would add one.
             self._free_allocations[capacity].append(allocation)
             raise
-        return HeldSlice(Receipt(worker, index, next(self._tokens), header, *measurements, host), payload, allocation)
+        receipt = Receipt(worker, index, next(self._tokens), header, *measurements, host, payload_hash)
+        return HeldSlice(receipt, payload, allocation)
+
+    def _inspect_payload(self, index: int, payload: Bytes) -> tuple[tuple[bytes, bytes, bytes], str]:
+        return self._measure_payload(index, payload), compute_hash(payload) if self._is_audited else ""
 
     def _measure_payload(self, index: int, payload: Bytes) -> tuple[bytes, bytes, bytes]:
         if channel := self.slicing.get_channel(index):
