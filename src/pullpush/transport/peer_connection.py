@@ -61,6 +61,8 @@ class WorkerAccounts:
     def __init__(self, count_indices: Callable[[str], int] = lambda _: 1) -> None:
         self.budgets = Budgets()
         self.connections = defaultdict[int | str, list["PeerConnection"]](list)
+        self.received_byte_count = 0
+        self.sent_byte_count = 0
         self._count_indices = count_indices
 
     def update_budget(self, peer: Identity) -> Budget:
@@ -98,6 +100,13 @@ class PeerConnection(TlsConnection):
     def buffer_updated(self, byte_count: int) -> None:
         super().buffer_updated(byte_count)
         self._charge_budget("received bytes", byte_count + _OVERHEAD_BYTES)
+        if self.budget:
+            self._accounts.received_byte_count += byte_count
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        super().write(data)
+        if self.budget:
+            self._accounts.sent_byte_count += len(data)
 
     def register_request(self, request: web.BaseRequest) -> None:
         """Allows the bytes of a request that is being dispatched."""

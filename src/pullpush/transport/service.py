@@ -125,8 +125,8 @@ class Service(ABC):
         self._routes: dict[str, tuple[Handler, Collection[str]]] = {}
         self._request_counts: Counter[int | str] = Counter()
         self._file_roster = config, Roster.from_config(config)
-        self._accounts = WorkerAccounts(lambda host: len(self.roster.host_indices.get(host, ())))
-        self.budgets = self._accounts.budgets
+        self.accounts = WorkerAccounts(lambda host: len(self.roster.host_indices.get(host, ())))
+        self.budgets = self.accounts.budgets
         self.add_message_route(routes.PING, self._handle_ping)
         self.add_route(routes.PROBE, self._handle_probe)
         self.add_message_route(routes.MEASURE, self._handle_measure)
@@ -207,7 +207,7 @@ class Service(ABC):
             auto_decompress=False,
         )
         loop = asyncio.get_running_loop()
-        await loop.create_server(lambda: PeerConnection(context, handler, self._accounts), sock=listener, backlog=8192)
+        await loop.create_server(lambda: PeerConnection(context, handler, self.accounts), sock=listener, backlog=8192)
         _logger.info("listening on %s:%d", *address)
         await race(self.run(), self.transport.follow_config(self.get_manifest))
 

@@ -35,6 +35,8 @@ class AggregatorLinks:
         self._on_report = on_report
         self._on_live_change = on_live_change
         self.live: dict[str, str] = {}
+        self.avoided: dict[str, str] = {}
+        """By name: why a server that answers is not used."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
         self._excluded_until: dict[str, float] = {}
@@ -59,6 +61,11 @@ class AggregatorLinks:
         self._excluded_until[name] = time.monotonic() + seconds
         self._changed.notify()
 
+    def set_avoided(self, reasons: dict[str, str]) -> None:
+        """Sets `avoided`. The link to an aggregator stays closed while it is among them, as if it were lost."""
+        self.avoided = reasons
+        self._changed.notify()
+
     def _list_aggregators(self) -> list[str]:
         return [server.name for server in self._term.config.get_servers("aggregator")]
 
@@ -68,6 +75,7 @@ class AggregatorLinks:
 
     async def _run_link(self, name: str) -> None:
         await asyncio.sleep(self._excluded_until.pop(name, 0) - time.monotonic())
+        await self._changed.wait_until(lambda: name not in self.avoided)
         transport = self._term.service.transport
         address = self._find_address(name)
         async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
@@ -76,6 +84,9 @@ class AggregatorLinks:
                 """The former process may live on, but workers and replicas use the new address."""
                 while self._find_address(name) == address:
                     await transport.known_servers.changed.wait()
+
+            async def wait_until_avoided() -> None:
+                await self._changed.wait_until(lambda: name in self.avoided)
 
             async def send_orders() -> None:
                 manifest: Manifest | None = self._term.run.slicing.manifest
@@ -105,7 +116,7 @@ class AggregatorLinks:
 
             try:
                 with contextlib.suppress(OSError):
-                    await race(wait_for_move(), receive_reports(), send_orders())
+                    await race(wait_for_move(), wait_until_avoided(), receive_reports(), send_orders())
             finally:
                 if self.live.pop(name, None):
                     _logger.warning("lost the link to %s", name)

@@ -120,3 +120,7 @@ class Exchange:
     def pin_owners(self) -> None:
         """Makes `is_pinned` true for PIN_SECONDS."""
         self._pinned_until = time.monotonic() + PIN_SECONDS
+
+    def unpin_owners(self) -> None:
+        """Makes `is_pinned` false, once the cause of a failure has been removed."""
+        self._pinned_until = float("-inf")

@@ -1,0 +1,43 @@
+"""The messages with which servers measure each other. Rates are in bytes per second. See journal/slow-hosts.md."""
+
+from msgspec import Struct
+
+
+class ProbeOrder(Struct, frozen=True):
+    """Leader to a witness: exchange up to `byte_count` bytes with `target`."""
+
+    target: str
+    byte_count: int
+
+
+class ProbeResult(Struct, frozen=True):
+    """Witness to leader."""
+
+    rate: float
+    """What the target sent and received, including its workers' bytes, so that their traffic cannot lower it."""
+    peak_upload_rate: float
+
+
+class WorkerTraffic(Struct, frozen=True):
+    """Target to witness."""
+
+    byte_count: int
+    """Sent to and received from workers since the process started."""
+    peak_upload_rate: float
+    """The highest rate at which it has received from workers, in the open round or the one before."""
+
+
+class SlowServer(Struct, frozen=True):
+    """The rate of a server that the leader avoids, and that of a substitute, from the same witness."""
+
+    rate: float
+    substitute: str
+    substitute_rate: float
+
+
+class ServerFindings(Struct, frozen=True):
+    """Leader to standbys, so that a successor need not measure again."""
+
+    slow_servers: dict[str, SlowServer] = {}
+    cuts: frozenset[tuple[str, str]] = frozenset()
+    """Pairs of aggregators that both answer the leader, of which the first cannot reach the second."""
