@@ -43,9 +43,9 @@ def _select_struct_fields(options: dict, kind: type) -> dict:
     return {name: options[name] for name in kind.__struct_fields__ if name in options}
 
 
-def _create_simulation(options: dict, fashion_directory: str) -> Simulation:
+def _create_simulation(options: dict) -> Simulation:
     """With `rule`, the run has that rule and no audits."""
-    scenario = Scenario(fashion_directory=fashion_directory, **select_fields(options, Scenario))
+    scenario = Scenario(**select_fields(options, Scenario))
     audit_options = AuditOptions(**select_fields(options, AuditOptions))
     policy = _select_struct_fields(options, AuditPolicy)
     other_names = options.keys() - {*vars(scenario), *vars(audit_options), *policy, *_ATTACK_NAMES, "is_warm_start"}
@@ -69,14 +69,14 @@ def _list_snapshot_paths(options: dict, round_count: int) -> dict[int, Path]:
     return {number: Path(directory) / f"{key.hexdigest()[:16]}-{number}.pickle" for number in rounds}
 
 
-def run_once(options: dict, fashion_directory: str = "") -> dict:
+def run_once(options: dict) -> dict:
     """Trains once, and returns the options with the scores."""
     if "rule" in options and "attack" in options:
-        return sweep.run_once(options, fashion_directory)
+        return sweep.run_once(options)
     threadpool_limits(1)
     torch.set_num_threads(1)
     started = time.process_time()
-    simulation = _create_simulation(options, fashion_directory)
+    simulation = _create_simulation(options)
     round_count = simulation.scenario.round_count
     attack_options = AttackOptions(**select_fields(options, AttackOptions))
     start_round = round(attack_options.start_progress * round_count) if "attack" in options else round_count

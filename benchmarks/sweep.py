@@ -7,7 +7,6 @@ import multiprocessing
 import time
 import tomllib
 from collections.abc import Callable, Iterable
-from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -42,13 +41,13 @@ def _create_attack(options: AttackOptions, scenario: Scenario) -> ColludingAttac
     return attack_type(options, scenario.worker_count, shard_sizes)
 
 
-def run_once(options: dict, fashion_directory: str = "") -> dict:
+def run_once(options: dict) -> dict:
     """Trains once, and returns the options with the scores."""
     threadpool_limits(1)
     torch.set_num_threads(1)
     started = time.process_time()
     attack_fields = select_fields(options, AttackOptions)
-    scenario = Scenario(fashion_directory=fashion_directory, **select_fields(options, Scenario))
+    scenario = Scenario(**select_fields(options, Scenario))
     if options.get("is_baseline"):
         scores = train_baseline(scenario)
     else:
@@ -107,7 +106,6 @@ def run_suites(
     parser.add_argument("--seeds", type=int, nargs="+", default=seeds)
     parser.add_argument("--jobs", type=int, default=multiprocessing.cpu_count(), help="0 only prints the tables")
     parser.add_argument("--results", type=Path, default=results_path, help="appended to; its runs are not repeated")
-    parser.add_argument("--fashion-directory", default="", help="holds the four .gz files of Fashion-MNIST")
     arguments = parser.parse_args()
 
     overrides = tomllib.loads("\n".join(arguments.set))
@@ -120,13 +118,10 @@ def run_suites(
         for seed in arguments.seeds
         if arguments.jobs and not select_results(results, run, [seed])
     ]
-    if not arguments.fashion_directory and any(run.get("task") == "fashion-mnist" for run in pending):
-        parser.error("the task fashion-mnist needs --fashion-directory")
     if pending:
         arguments.results.parent.mkdir(parents=True, exist_ok=True)
-        train = partial(run_function, fashion_directory=arguments.fashion_directory)
         with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(pending))) as pool:
-            for result in pool.imap_unordered(train, sorted(pending, key=_count_steps, reverse=True)):
+            for result in pool.imap_unordered(run_function, sorted(pending, key=_count_steps, reverse=True)):
                 with arguments.results.open("a") as file:
                     file.write(json.dumps(result) + "\n")
     for name, rows in tables.items():

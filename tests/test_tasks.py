@@ -2,8 +2,16 @@ import numpy as np
 import pytest
 import torch
 
+from harness.fashion_files import install_fashion_files
+from pullpush.demo.fashion_mnist import DIRECTORY_VARIABLE
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import TASKS, create_task
+from pullpush.errors import ConfigError
+
+
+@pytest.fixture(autouse=True)
+def fashion_files(tmp_path, monkeypatch):
+    install_fashion_files(tmp_path, monkeypatch)
 
 
 @pytest.mark.parametrize("name", TASKS)
@@ -33,6 +41,30 @@ def test_only_the_holders_have_the_last_class(name, first_holder):
     counts = np.array([(task.get_shard(index)[1] == task.class_count - 1).sum() for index in range(64)])
     assert not counts[:first_holder].any()
     assert (counts[first_holder:] > counts.max() / 2).all()
+
+
+def test_resnet_shards_partition_the_training_set_by_their_class_priors():
+    task = create_task("resnet", worker_count=7, site_count=2, seed=0)
+    shards = [task.get_shard(index) for index in range(7)]
+    assert [len(labels) for _, labels in shards] == task.shard_sizes
+    assert len(torch.cat([inputs for inputs, _ in shards]).unique(dim=0)) == sum(task.shard_sizes) == 6400
+    priors = [labels.bincount(minlength=10) / len(labels) for _, labels in shards]
+    np.testing.assert_allclose(priors, task.class_priors, atol=0.01)
+
+
+def test_resnet_refuses_more_workers_than_batches():
+    with pytest.raises(ConfigError, match="at most 200 workers, got 201"):
+        create_task("resnet", worker_count=201, site_count=1, seed=0)
+
+
+@pytest.mark.parametrize("content", [None, b"<html>"], ids=["missing", "not gzip"])
+def test_resnet_without_its_data_set_says_how_to_obtain_it(tmp_path, content):
+    path = tmp_path / "t10k-labels-idx1-ubyte.gz"
+    path.unlink()
+    if content:
+        path.write_bytes(content)
+    with pytest.raises(ConfigError, match=f"{path.name}.*dataset-fashion-mnist.*{DIRECTORY_VARIABLE}"):
+        create_task("resnet", worker_count=4, site_count=1, seed=0)
 
 
 def test_unknown_task_is_refused_with_the_choices():

@@ -1,6 +1,6 @@
-"""Forward pass, backward pass and optimizer steps of a small sequential network, on a flat parameter vector.
+"""Forward pass, backward pass and optimizer steps of a small network, on a flat parameter vector.
 
-A layer is a linear map or a convolution, then a bias or BatchNorm, then a ReLU unless it is the last.
+A layer is a linear map or a convolution, then a bias or BatchNorm, then optionally a shortcut's sum and a ReLU.
 Activations are [channel, position, sample], so every loop vectorizes over the samples of a batch.
 """
 
@@ -17,6 +17,9 @@ LAYER = np.dtype(
             "statistics",  # offset of the running means, which the running variances follow
             *("channel_count", "fan_in", "position_count"),
             "patches",  # offset into the table of input indices of a convolution; -1 for a linear layer
+            *("source", "shortcut"),  # indices of the workspaces whose INPUT it reads and adds; -1 for no shortcut
+            "has_relu",
+            "shares_source",  # whether a later layer has written a gradient of the source, to which this one adds
         )
     ]
 )
@@ -82,20 +85,22 @@ def _run_forward(layers, patches, workspaces, parameters, normalization, batch_s
         layer = layers[index]
         workspace = workspaces[index]
         output = workspaces[index + 1, INPUT]
-        columns = workspace[INPUT]
+        columns = inputs = workspaces[layer.source, INPUT]
         width = layer.position_count * batch_size
         if layer.patches >= 0:
             columns = workspace[_COLUMNS]
             for k in range(layer.fan_in * layer.position_count):
                 source = patches[layer.patches + k]
                 if source >= 0:  # padding stays zero
-                    copy_row(columns[k * batch_size :], workspace[INPUT, source * batch_size :], batch_size, False)
+                    copy_row(columns[k * batch_size :], inputs[source * batch_size :], batch_size, False)
         multiply(output, parameters[layer.weight :], columns, layer.channel_count, layer.fan_in, width, False)
-        floor = _ZERO if index + 1 < len(layers) else np.float32(-np.inf)
+        floor = _ZERO if layer.has_relu else np.float32(-np.inf)
         for channel in range(layer.channel_count):
             values = output[channel * width : (channel + 1) * width]
             if layer.gain >= 0:
                 _normalize(layer, parameters, normalization, channel, values, workspace)
+            if layer.shortcut >= 0:
+                copy_row(values, workspaces[layer.shortcut, INPUT, channel * width :], width, True)
             add_and_clamp(values, parameters[layer.bias + channel], floor, width)
 
 
@@ -107,10 +112,12 @@ def _run_backward(layers, patches, workspaces, parameters, gradient, batch_size)
         errors = workspaces[index + 1, _GRADIENT]
         width = layer.position_count * batch_size
         scratch = workspace[_SCRATCH]
-        if index + 1 < len(layers):
+        if layer.has_relu:
             outputs = workspaces[index + 1, INPUT]
             for j in range(layer.channel_count * width):
                 errors[j] *= np.float32(outputs[j] > 0)
+        if layer.shortcut >= 0:
+            copy_row(workspaces[layer.shortcut, _GRADIENT], errors, layer.channel_count * width, False)
         for channel in range(layer.channel_count):
             row = errors[channel * width : (channel + 1) * width]
             gradient[layer.bias + channel] = sum_row(row, width)
@@ -120,15 +127,17 @@ def _run_backward(layers, patches, workspaces, parameters, gradient, batch_size)
         multiply(gradient[layer.weight :], errors, scratch, layer.channel_count, width, layer.fan_in, False)
         if index == 0:
             return
-        target = scratch if layer.patches >= 0 else workspace[_GRADIENT]
+        source_errors = workspaces[layer.source, _GRADIENT]
+        target = scratch if layer.patches >= 0 else source_errors
         multiply(target, parameters[layer.weight :], errors, layer.fan_in, layer.channel_count, width, True)
         if layer.patches >= 0:
-            previous = layers[index - 1]
-            workspace[_GRADIENT, : previous.channel_count * previous.position_count * batch_size] = 0
+            previous = layers[layer.source - 1]
+            if not layer.shares_source:
+                source_errors[: previous.channel_count * previous.position_count * batch_size] = 0
             for k in range(layer.fan_in * layer.position_count):
                 source = patches[layer.patches + k]
                 if source >= 0:
-                    copy_row(workspace[_GRADIENT, source * batch_size :], scratch[k * batch_size :], batch_size, True)
+                    copy_row(source_errors[source * batch_size :], scratch[k * batch_size :], batch_size, True)
 
 
 @compile_function

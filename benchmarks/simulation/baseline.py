@@ -5,20 +5,19 @@ import numpy as np
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario, create_problem, get_learning_rate
 from pullpush.algorithm.adjusted_loss import Adjustment
-from pullpush.demo.tasks import Task
 
 
 def train_baseline(scenario: Scenario) -> dict:
     """Returns the final scores, and the accuracy at every tenth of the run under "curve".
 
-    Each step averages worker_count x 16 samples from the union of the shards. BatchNorm sees groups of up to 128
+    Each step averages one batch per worker from the union of the shards. BatchNorm sees groups of up to 128
     samples from that union, which stands for BatchNorm synchronized across workers.
     """
     problem = create_problem(scenario)
     generator = np.random.default_rng([scenario.seed, 4])
     union = tuple(np.concatenate(arrays) for arrays in zip(*problem.shards, strict=True))
-    group_size = Task.batch_size * int(np.gcd(scenario.worker_count, 8))
-    shape = scenario.local_steps, scenario.worker_count * Task.batch_size // group_size, group_size
+    group_size = problem.batch_size * int(np.gcd(scenario.worker_count, 128 // problem.batch_size))
+    shape = scenario.local_steps, scenario.worker_count * problem.batch_size // group_size, group_size
     network = Network(problem.module, union[0].shape[1:], group_size)
     parameters = network.initial_parameters
     statistics = network.initial_statistics

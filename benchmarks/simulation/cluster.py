@@ -19,7 +19,6 @@ from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, Rul
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
 from pullpush.demo.stragglers import get_slowdowns
-from pullpush.demo.tasks import Task
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
 
@@ -69,7 +68,7 @@ class Simulation:
             shard_sizes=shard_sizes.tolist(),
         )
         self.attack = attack or Attack()
-        self.network = network = Network(problem.module, problem.held_out[0].shape[1:], Task.batch_size)
+        self.network = network = Network(problem.module, problem.held_out[0].shape[1:], problem.batch_size)
         self.rule = create_rule(settings)
         self.outer_optimizer = create_outer_optimizer(get_default_optimizer_kind())
         self.channels = create_channels(CHANNELS, network.layout)
@@ -209,7 +208,7 @@ class Simulation:
         shard = self._shards[worker]
         rate = get_learning_rate(scenario, self.problem, self.round_number + 1)
         state.begin_round(self.model, self.spread)
-        samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, Task.batch_size))
+        samples = self._generators[worker].integers(len(shard[1]), size=(step_count, 1, self.problem.batch_size))
         options = {"adjustment": self._adjustments[worker], "correction": state.correction}
         buffers = channel_payloads["buffers"][worker]
         statistics = buffers.view(np.float32)

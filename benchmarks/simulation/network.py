@@ -11,6 +11,7 @@ from pullpush.algorithm.adjusted_loss import Adjustment
 from pullpush.algorithm.fleet_statistics import FleetStatistics
 from pullpush.algorithm.kernels import BLOCK_SIZE, Doubles, Floats, Indices
 from pullpush.algorithm.settings import SecondMoment
+from pullpush.demo.resnet import ResidualBlock
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.worker.torch.second_moment import select_averaged_parameters
 
@@ -28,6 +29,59 @@ def _create_layout(module: nn.Module) -> Layout:
         if tensor.is_floating_point():
             specs.append(TensorSpec(name, "float32", tuple(tensor.shape), "buffer"))
     return Layout(specs)
+
+
+class _LayerTableBuilder:
+    """Collects the rows of `backprop.LAYER`, and the input indices of the convolutions."""
+
+    def __init__(self, offsets: dict[nn.Parameter, int]) -> None:
+        self.layers: list[dict[str, int]] = []
+        self.patches: list[int] = []
+        self._offsets = offsets
+        self._statistics_offset = 0
+
+    def add_layers(self, module: nn.Sequential, sample: torch.Tensor, source: int) -> int:
+        """Takes `module`'s input and the index of the workspace that holds it, and returns the index of its output."""
+        for child in module:
+            output = child(sample)
+            if isinstance(child, ResidualBlock):
+                first = len(self.layers)
+                shortcut = self.add_layers(child.shortcut, sample, source)
+                source = self.add_layers(child.body, sample, source)
+                self.layers[first]["shares_source"] = True
+                self.layers[-1] |= {"shortcut": shortcut, "has_relu": True}
+            elif isinstance(child, nn.Linear | nn.Conv2d):
+                self._add_linear_map(child, sample, source, position_count=output[0, 0].numel())
+                source = len(self.layers)
+            elif isinstance(child, nn.BatchNorm2d):
+                offsets = {"bias": self._offsets[child.bias], "gain": self._offsets[child.weight]}
+                self.layers[-1] |= offsets | {"statistics": self._statistics_offset}
+                self._statistics_offset += 2 * child.num_features
+            elif isinstance(child, nn.ReLU):
+                self.layers[-1]["has_relu"] = True
+            sample = output
+        return source
+
+    def _add_linear_map(
+        self, module: nn.Linear | nn.Conv2d, sample: torch.Tensor, source: int, position_count: int
+    ) -> None:
+        layer = dict.fromkeys(("gain", "patches", "shortcut"), -1) | {
+            "statistics": 0,
+            "has_relu": 0,
+            "shares_source": 0,
+        }
+        layer |= {"weight": self._offsets[module.weight], "bias": self._offsets.get(module.bias), "source": source}
+        layer |= {
+            "channel_count": len(module.weight),
+            "fan_in": module.weight[0].numel(),
+            "position_count": position_count,
+        }
+        if isinstance(module, nn.Conv2d):
+            indices = torch.arange(1.0, sample.numel() + 1).reshape(sample.shape)
+            table = nn.functional.unfold(indices, module.kernel_size, padding=module.padding, stride=module.stride)
+            layer["patches"] = len(self.patches)
+            self.patches += (table.flatten().long() - 1).tolist()
+        self.layers.append(layer)
 
 
 class Network:
@@ -48,29 +102,15 @@ class Network:
         self.statistics_indices = np.argsort(is_variance, kind="stable").reshape(2, -1)
         """Of the means and the variances among the statistics."""
 
-        layers = []
-        patches = []
-        sample = torch.zeros(1, *input_shape)
-        statistics_offset = 0
-        for child in module:
-            output = child(sample)
-            if isinstance(child, nn.Linear | nn.Conv2d):
-                shape = len(child.weight), child.weight[0].numel(), output[0, 0].numel()
-                layers.append([self._offsets[child.weight], self._offsets.get(child.bias), -1, 0, *shape, -1])
-            if isinstance(child, nn.Conv2d):
-                indices = torch.arange(1.0, sample.numel() + 1).reshape(sample.shape)
-                table = nn.functional.unfold(indices, child.kernel_size, padding=child.padding, stride=child.stride)
-                layers[-1][-1] = len(patches)
-                patches += (table.flatten().long() - 1).tolist()
-            if isinstance(child, nn.BatchNorm2d):
-                layers[-1][1:4] = self._offsets[child.bias], self._offsets[child.weight], statistics_offset
-                statistics_offset += 2 * child.num_features
-            sample = output
-        table = np.array([tuple(layer) for layer in layers], backprop.LAYER)
+        builder = _LayerTableBuilder(self._offsets)
+        builder.add_layers(module, torch.zeros(1, *input_shape), source=0)
+        table = np.array(
+            [tuple(layer[name] for name in backprop.LAYER.names) for layer in builder.layers], backprop.LAYER
+        )
         row_size = batch_size * (np.maximum(table["fan_in"], table["channel_count"]) * table["position_count"]).max()
         workspaces = create_aligned_zeros(len(table) + 1, backprop.WORKSPACE_ROW_COUNT, row_size + 80)
         gradients = create_aligned_zeros(2, len(self.initial_parameters))
-        self._kernel_state = table, np.array(patches, np.int64), workspaces, gradients
+        self._kernel_state = table, np.array(builder.patches, np.int64), workspaces, gradients
         self._vectors = create_aligned_zeros(2, len(self.initial_parameters))
 
     def create_fleet_statistics(self, local_steps: int) -> FleetStatistics:

@@ -1,9 +1,7 @@
 """What is trained, on which fleet, and how the result is scored."""
 
-import gzip
 from dataclasses import dataclass, replace
 from itertools import pairwise
-from pathlib import Path
 
 import numpy as np
 import torch
@@ -12,6 +10,7 @@ from torch import nn
 from pullpush.algorithm.adjusted_loss import STRENGTH
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.demo.data import draw_class_priors
+from pullpush.demo.fashion_mnist import read_fashion_mnist
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import TASKS, Task, create_task
 from pullpush.server.coordinator.round_state import DEADLINE_FACTOR
@@ -43,8 +42,7 @@ class Scenario:
     """Everything about a run except the product's `AlgorithmSettings`."""
 
     task: str = "mixture"
-    """A built-in task, or "fashion-mnist"."""
-    fashion_directory: str = ""
+    """A built-in task, or "fashion-mnist" for an MLP on that data set."""
     worker_count: int = 256
     site_count: int = 4
     concentration: float = 0.1
@@ -84,6 +82,7 @@ class Problem:
     """Of each worker's adjusted loss."""
     learning_rate: float
     weight_decay: float
+    batch_size: int = 16
 
     def count_classes(self) -> Indices:
         """Returns the number of samples by [worker, class]."""
@@ -113,21 +112,18 @@ class Problem:
         return {name: round(float(score), 4) for name, score in scores.items()}
 
 
-def _read_fashion_mnist(directory: Path, prefix: str) -> Shard:
+def _read_pooled_images(split: str) -> Shard:
     """Returns images pooled to 14x14 and padded to 208 values, and their labels."""
-    images, labels = (
-        np.frombuffer(gzip.decompress((directory / f"{prefix}-{name}-ubyte.gz").read_bytes()), np.uint8, offset=offset)
-        for name, offset in (("images-idx3", 16), ("labels-idx1", 8))
-    )
+    images, labels = read_fashion_mnist(split)
     pooled = images.reshape(-1, 14, 2, 14, 2).mean(axis=(2, 4)).reshape(-1, 196) / 255
-    return np.pad((pooled - 0.286) / 0.33, ((0, 0), (0, 12))).astype(np.float32), labels.astype(np.int64)
+    return np.pad((pooled - 0.286) / 0.33, ((0, 0), (0, 12))).astype(np.float32), labels
 
 
 def _create_fashion_problem(scenario: Scenario) -> Problem:
     generator = np.random.default_rng(scenario.seed)
     worker_count = scenario.worker_count
-    inputs, labels = _read_fashion_mnist(Path(scenario.fashion_directory), "train")
-    held_out = _read_fashion_mnist(Path(scenario.fashion_directory), "t10k")
+    inputs, labels = _read_pooled_images("train")
+    held_out = _read_pooled_images("t10k")
     sites = np.arange(worker_count) * scenario.site_count // worker_count
     priors = draw_class_priors(generator, sites, np.ones(worker_count, int), np.full(10, 0.1), scenario.concentration)
     thresholds = (priors / priors.sum(axis=0)).cumsum(axis=0).T[:, :-1]
@@ -165,7 +161,7 @@ def _create_builtin_problem(scenario: Scenario) -> Problem:
     priors = list(map(task.get_reference_prior, range(len(shards))))
     torch.manual_seed(scenario.seed)
     module = ARCHITECTURES[scenario.architecture](task.class_count) if scenario.architecture else task.create_model()
-    return Problem(module, shards, task.sites, held_out, held_out_sites, priors, *rates)
+    return Problem(module, shards, task.sites, held_out, held_out_sites, priors, *rates, task.batch_size)
 
 
 def create_problem(scenario: Scenario) -> Problem:

@@ -12,6 +12,7 @@ from benchmarks.simulation.cluster import Attack, Simulation
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario
 from harness.clusters import LARGE_RUN_SETTINGS
+from harness.fashion_files import install_fashion_files
 from harness.torch_training import read_state_dict, run_workers, save_module
 from harness.toy_method import run_with_toys
 from pullpush import Worker
@@ -37,12 +38,15 @@ FLOAT32 = {"upload_bits": 32, "download_bits": 32}
         ("mlp", "tensor", False, 1),
         ("cnn", None, False, 1),
         ("cnn", None, True, 1),
+        ("resnet", None, False, 1),
+        ("resnet", None, True, 1),
     ],
 )
-def test_kernels_match_pytorch(name, second_moment, is_fleet, batch_count):
+def test_kernels_match_pytorch(tmp_path, monkeypatch, name, second_moment, is_fleet, batch_count):
+    install_fashion_files(tmp_path, monkeypatch)
     optimizer_name = "adamw" if second_moment else "sgd"
     second_moment = second_moment or "element"
-    task = create_task(name, worker_count=256, site_count=4, seed=0)
+    task = create_task(name, worker_count=128 if name == "resnet" else 256, site_count=4, seed=0)
     (inputs, labels) = task.get_shard(0)
     generator = np.random.default_rng(0)
     samples = generator.integers(len(labels), size=(5, batch_count, 16))

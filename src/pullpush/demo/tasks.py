@@ -1,6 +1,7 @@
-"""The built-in tasks: a model, an optimizer and synthetic shards with label skew per site and per worker."""
+"""The built-in tasks: a model, an optimizer and shards with label skew per site and per worker."""
 
 import math
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -8,6 +9,7 @@ from typing import Literal
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import nn
 
 from pullpush.algorithm.kernels import Doubles, Indices
@@ -18,6 +20,9 @@ from pullpush.demo.data import (
     create_vector_mixture,
     draw_class_priors,
 )
+from pullpush.demo.fashion_mnist import assign_owners, read_fashion_mnist
+from pullpush.demo.resnet import create_resnet
+from pullpush.errors import ConfigError
 
 _SAMPLE_COUNT = 512_000
 _HELD_OUT_COUNT = 40_000
@@ -45,8 +50,10 @@ class TaskDefinition:
     """The part of a task that does not depend on the fleet or the seed."""
 
     create_layers: Callable[[int], nn.Sequential] = _create_mlp
-    create_mixture: Callable[[int, int], Mixture] = create_vector_mixture
+    create_mixture: Callable[[int, int], Mixture] | None = create_vector_mixture
+    """None stands for the images of Fashion-MNIST."""
     class_count: int = 20
+    batch_size: int = 16
     size_sigma: float = 0.0
     """Standard deviation of the logarithm of the shard sizes."""
     zipf_exponent: float = 0.0
@@ -63,6 +70,7 @@ TASKS = {
     "cnn": TaskDefinition(
         _create_cnn, create_image_mixture, class_count=10, size_sigma=0.5, learning_rate=0.01, weight_decay=2e-4
     ),
+    "resnet": TaskDefinition(create_resnet, None, class_count=10, batch_size=32, learning_rate=0.02, weight_decay=1e-3),
     "long-tail": TaskDefinition(size_sigma=1.2, zipf_exponent=1.0),
     "minority": TaskDefinition(last_class_holders="tenth"),
     "site-class": TaskDefinition(last_class_holders="site"),
@@ -71,7 +79,7 @@ TASKS = {
 
 
 @dataclass(frozen=True)
-class Task:
+class Task(ABC):
     """One draw of a task. Every process that passes the same arguments to `create_task` gets the same data."""
 
     definition: TaskDefinition
@@ -81,8 +89,10 @@ class Task:
     class_shares: Doubles
     class_priors: Doubles
     """[worker, class]"""
-    mixture: Mixture
-    batch_size: int = 16
+
+    @property
+    def batch_size(self) -> int:
+        return self.definition.batch_size
 
     @property
     def class_count(self) -> int:
@@ -92,7 +102,7 @@ class Task:
         """Returns the initial model, which depends only on the seed."""
         model = self.definition.create_layers(self.class_count)
         generator = torch.Generator().manual_seed(self.seed)
-        for layer in model:
+        for layer in model.modules():
             if isinstance(layer, nn.Linear | nn.Conv2d):
                 nn.init.kaiming_normal_(layer.weight, generator=generator)
                 if layer.bias is not None:
@@ -116,6 +126,30 @@ class Task:
 
     def get_reference_prior(self, worker_index: int) -> Doubles:
         """Returns the class frequencies for a worker's adjusted loss: its site's, if a sample shows its site."""
+        return self.class_shares
+
+    @abstractmethod
+    def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        """Returns one worker's inputs and labels."""
+
+    @property
+    @abstractmethod
+    def held_out(self) -> tuple[torch.Tensor, torch.Tensor]:
+        """Other inputs and labels with the distribution of the union of the shards."""
+
+    @property
+    @abstractmethod
+    def held_out_workers(self) -> Indices:
+        """The worker from whose distribution each held-out sample is drawn."""
+
+
+@dataclass(frozen=True)
+class SyntheticTask(Task):
+    """A task whose samples are generated."""
+
+    mixture: Mixture
+
+    def get_reference_prior(self, worker_index: int) -> Doubles:
         if np.ptp(self.mixture.site_offsets) == 0:
             return self.class_shares
         is_member = self.sites == self.sites[worker_index]
@@ -124,17 +158,14 @@ class Task:
         return prior
 
     def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
-        """Generates one worker's inputs and labels."""
         return self._draw_samples(1 + worker_index, np.full(self.shard_sizes[worker_index], worker_index))
 
     @cached_property
     def held_out(self) -> tuple[torch.Tensor, torch.Tensor]:
-        """Fresh inputs and labels with the distribution of the union of the shards."""
         return self._draw_samples(0, self.held_out_workers)
 
     @cached_property
     def held_out_workers(self) -> Indices:
-        """The worker from whose distribution each held-out sample is drawn."""
         workers = np.repeat(np.arange(len(self.sites)), self.shard_sizes)
         return workers[np.arange(_HELD_OUT_COUNT) * len(workers) // _HELD_OUT_COUNT]
 
@@ -147,6 +178,38 @@ class Task:
         return torch.from_numpy(inputs), torch.from_numpy(labels)
 
 
+@dataclass(frozen=True)
+class FashionTask(Task):
+    """A task whose shards partition the training set of Fashion-MNIST. The test set is held out."""
+
+    training_set: tuple[NDArray[np.uint8], Indices]
+    test_set: tuple[NDArray[np.uint8], Indices]
+
+    def get_shard(self, worker_index: int) -> tuple[torch.Tensor, torch.Tensor]:
+        images, labels = (array[self._owners == worker_index] for array in self.training_set)
+        return _standardize_images(images), torch.from_numpy(labels)
+
+    @cached_property
+    def held_out(self) -> tuple[torch.Tensor, torch.Tensor]:
+        return _standardize_images(self.test_set[0]), torch.from_numpy(self.test_set[1])
+
+    @cached_property
+    def held_out_workers(self) -> Indices:
+        return self._assign_owners(self.test_set[1])
+
+    @cached_property
+    def _owners(self) -> Indices:
+        return self._assign_owners(self.training_set[1])
+
+    def _assign_owners(self, labels: Indices) -> Indices:
+        generator = np.random.default_rng([self.seed, 1])
+        return assign_owners(generator, labels, np.array(self.shard_sizes), self.class_priors)
+
+
+def _standardize_images(images: NDArray[np.integer]) -> torch.Tensor:
+    return (torch.tensor(images, dtype=torch.float32) / 255 - 0.286) / 0.353
+
+
 def create_task(name: str, *, worker_count: int, site_count: int, seed: int, concentration: float = 0.1) -> Task:
     """Splits the task `name` over the workers. A lower Dirichlet `concentration` gives more label skew."""
     if name not in TASKS:
@@ -157,7 +220,14 @@ def create_task(name: str, *, worker_count: int, site_count: int, seed: int, con
     generator = np.random.default_rng(seed)
     sites = np.arange(worker_count) * site_count // worker_count
     sizes = generator.lognormal(sigma=definition.size_sigma, size=worker_count)
-    shard_sizes = np.maximum(np.rint(_SAMPLE_COUNT * sizes / sizes.sum()), Task.batch_size).astype(np.int64)
+    if definition.create_mixture:
+        shard_sizes = np.maximum(np.rint(_SAMPLE_COUNT * sizes / sizes.sum()), definition.batch_size).astype(np.int64)
+    else:
+        data_sets = read_fashion_mnist("train"), read_fashion_mnist("t10k")
+        shard_sizes = np.diff(np.arange(worker_count + 1) * len(data_sets[0][1]) // worker_count)
+        if shard_sizes.min() < definition.batch_size:
+            limit = len(data_sets[0][1]) // definition.batch_size
+            raise ConfigError(f"the task {name} has one batch each for at most {limit} workers, got {worker_count}")
     class_shares = np.arange(1.0, definition.class_count + 1) ** -definition.zipf_exponent
     class_shares /= class_shares.sum()
     priors = draw_class_priors(generator, sites, shard_sizes, class_shares, concentration)
@@ -171,5 +241,7 @@ def create_task(name: str, *, worker_count: int, site_count: int, seed: int, con
             class_shares[-1] = 0
             class_shares /= class_shares.sum()
         priors = concentrate_last_class(priors, is_holder, shard_sizes, class_shares)
-    mixture = definition.create_mixture(definition.class_count, site_count)
-    return Task(definition, seed, sites, shard_sizes.tolist(), class_shares, priors, mixture)
+    fields = definition, seed, sites, shard_sizes.tolist(), class_shares, priors
+    if definition.create_mixture:
+        return SyntheticTask(*fields, definition.create_mixture(definition.class_count, site_count))
+    return FashionTask(*fields, *data_sets)
