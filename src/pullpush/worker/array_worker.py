@@ -23,6 +23,7 @@ from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Announcement, ContributionHeader, WorkerReport
 from pullpush.protocol.records import Commit
+from pullpush.protocol.training_metrics import MetricValues
 from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
 from pullpush.worker.chain_mark import ChainMark
@@ -206,6 +207,7 @@ class ArrayWorker:
         batch_norm: BatchNormReport | None = None,
         clipped_step_count: int = 0,
         replay: ReplayClaim | None = None,
+        metrics: MetricValues | None = None,
     ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
@@ -233,6 +235,7 @@ class ArrayWorker:
             self.arrays.record_work(current, step_count, learning_rate_sums)
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
+            header = replace(header, metrics=metrics or {})
             refusal = self._upload_until_commit(header)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":

@@ -9,6 +9,7 @@ from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound, LocalWork
+from pullpush.worker.torch.logged_metrics import LoggedMetrics
 
 
 class RoundHooks(NamedTuple):
@@ -25,6 +26,7 @@ class RoundDriver:
         self._array_worker = array_worker
         self._local_round = local_round
         self._hooks = hooks
+        self.metrics = LoggedMetrics()
 
     def begin_round(self) -> None:
         """Waits for the open round, or for the end of the run, and prepares the model."""
@@ -55,5 +57,6 @@ class RoundDriver:
             batch_norm=work.batch_norm,
             clipped_step_count=work.clipped_step_count,
             replay=claim,
+            metrics=self.metrics.take_means(work.learning_rate_sums, work.step_count),
         )
         self._local_round.apply_outcome(outcome)

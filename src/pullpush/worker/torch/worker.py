@@ -1,6 +1,6 @@
 """The worker API for a PyTorch training loop."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from os import PathLike
 from typing import Self
 
@@ -105,6 +105,10 @@ class Worker:
     def step_count(self) -> int:
         """Optimizer steps taken in this round."""
         return self._local_round.step_count
+
+    def log_metrics(self, values: Mapping[str, torch.Tensor | float]) -> None:
+        """Adds scalars, such as `{"loss": loss}`, to this round's means. It does not wait for the device."""
+        self._driver.metrics.add_values(values)
 
     def __enter__(self) -> Self:
         return self
