@@ -149,10 +149,18 @@ def _create_evidence(
 
 
 def weigh_round(
-    state: AuditState, inputs: AuditInputs, settings: ResolvedSettings, policy: AuditPolicy, secret: bytes
+    state: AuditState,
+    inputs: AuditInputs,
+    settings: ResolvedSettings,
+    policy: AuditPolicy,
+    secret: bytes,
+    is_weightless: Mask | None = None,
 ) -> AuditedRound:
-    """Returns the weights of a round, with the same bits on every CPU. Workers must not know `secret`."""
-    is_weightless = find_weightless(state, inputs)
+    """Returns the weights of a round, with the same bits on every CPU. Workers must not know `secret`.
+
+    `is_weightless` replaces the result of `find_weightless`.
+    """
+    is_weightless = find_weightless(state, inputs) if is_weightless is None else is_weightless
     if is_weightless.all():
         raise ValueError(f"none of the {len(is_weightless)} contributions to round {inputs.round_number} has weight")
     state = _begin_round(state, inputs)
