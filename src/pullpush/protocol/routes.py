@@ -27,6 +27,7 @@ from pullpush.protocol.messages import (
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
+from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, ServerFindings, WorkerTraffic
 
 FINISHED_TIMEOUT_SECONDS = 30.0
 """How long a coordinator holds a FINISHED request before it answers False."""
@@ -77,6 +78,12 @@ MEASURE = MessageRoute[str, float]("measure", _OPERATOR)
 PROBE = Route("probe", _AGGREGATOR)
 SERVERS = MessageRoute[ServerList | None, ServerList]("servers", (*_READERS, *_WORKER))
 
+# Coordinators and aggregators
+ECHO = Route("echo", (*_COORDINATOR, *_AGGREGATOR))
+WORKER_TRAFFIC = MessageRoute[None, WorkerTraffic]("worker-traffic", (*_COORDINATOR, *_AGGREGATOR))
+PROBE_SERVER = MessageRoute[ProbeOrder, ProbeResult]("probe-server", _COORDINATOR)
+PING_SERVERS = MessageRoute[list[str], set[str]]("ping-servers", _COORDINATOR)
+
 # Coordinators
 SUBSCRIBE = Route("subscribe", _WORKER)
 JOIN = MessageRoute[AttemptId | None, JoinReply]("join", _WORKER)
@@ -91,6 +98,7 @@ CHANGE_MEMBERSHIP = MessageRoute[MembershipChange, Membership]("change-membershi
 SUBMIT_FILE = MessageRoute[list[FileVersion], Membership]("submit-file", (*_OPERATOR, *_COORDINATOR))
 SUSPECTS = MessageRoute[None, set[str]]("suspects", _COORDINATOR)
 SUBSCRIBERS = MessageRoute[None, set[int]]("subscribers", _COORDINATOR)
+SET_FINDINGS = MessageRoute[ServerFindings, bool]("set-findings", _COORDINATOR)
 INSTANCE_ID = MessageRoute[None, str]("instance-id", _COORDINATOR)
 POLL_AUDIT = MessageRoute[AuditorPoll, AuditTask | None]("poll-audit", _AUDITOR)
 REPORT_AUDIT = MessageRoute[AuditReport, bool]("report-audit", _AUDITOR)

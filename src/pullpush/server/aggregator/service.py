@@ -27,6 +27,7 @@ from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.server.aggregator.uploads import Uploads
 from pullpush.server.aggregator.worker_limits import compute_aggregator_limits
+from pullpush.server.link_meter import LinkMeter
 from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
@@ -50,6 +51,7 @@ class Aggregator(Service):
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
         self._corrections = CorrectionStore(self, self._state)
+        self._link_meter = LinkMeter(self, lambda: self._state.uploads.round if self._state.uploads else 0)
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
@@ -60,6 +62,7 @@ class Aggregator(Service):
 
     async def run(self) -> None:
         start_task(self._corrections.remove_files_after_run())
+        start_task(self._link_meter.sample_upload_rate())
         while True:
             self._reads.cache.clear_if_idle()
             await asyncio.sleep(1)
