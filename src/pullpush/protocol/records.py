@@ -17,6 +17,7 @@ from pullpush.protocol.batch_norm import BatchNormState
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
+from pullpush.protocol.training_metrics import MetricSummary
 
 FORMAT_VERSION = 2
 """Version 2 has calibration rounds, which a reader of version 1 would take for outer steps."""
@@ -202,6 +203,10 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     pauses: PauseTotals = NO_PAUSES
     """Releases up to 0.2.3 stored none."""
     audit_events: tuple[AuditEvent, ...] = ()
+    unaudited_workers: tuple[int, ...] = ()
+    """Those whose shard has had no auditor for so long that the run is degraded."""
+    metrics: dict[str, MetricSummary] = {}
+    """What the sealed workers passed to `log_metrics`."""
     manifest: Manifest | None = None
     """Present in round 0."""
     membership: Membership | None = None

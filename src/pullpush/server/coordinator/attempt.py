@@ -16,6 +16,7 @@ from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.records import Commit, Record, SealedContribution, compute_settings_hash, get_fixed_settings
+from pullpush.protocol.training_metrics import summarize_metrics
 from pullpush.server.aggregator.reduction import create_reduction
 from pullpush.server.coordinator.batch_norm_votes import BatchNormVotes
 from pullpush.server.coordinator.pacing import Pace
@@ -172,6 +173,7 @@ class Attempt:
                 self.sealed.items(), fractions, lowest_fractions, strict=True
             )
         )
+        reports = {worker: member.header.metrics for worker, member in self.sealed.items()}
         return Record(
             commit=commit,
             config_hash=compute_config_hash(self._config),
@@ -182,6 +184,7 @@ class Attempt:
             refusals={worker: reason for worker, reason in sorted(refusals.items()) if worker not in self.sealed},
             revoked=tuple(sorted(revoked)),
             pauses=self._pace.pauses,
+            metrics=summarize_metrics(reports, self._config.worker_sites, self._config.byzantine_count),
             next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
         )
 
