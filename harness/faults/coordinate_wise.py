@@ -7,7 +7,7 @@ import numpy as np
 from harness.faults.marks import generate_samples
 
 SAMPLE_TOLERANCE = 0.1
-"""The samples are integers up to 7, which the 8-bit aggregate rounds by up to 0.03."""
+"""The samples are integers up to 8, which the 8-bit aggregate rounds by up to 0.07."""
 
 
 def match_updates(algorithm, stored, candidates):

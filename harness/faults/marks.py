@@ -31,7 +31,7 @@ MIN_VISIBLE_WEIGHT = 1e-3
 
 _MAGNITUDES = (AMPLITUDE * np.random.default_rng(0).uniform(0.5, 1, BLOCK_SIZE)).astype(np.float32)
 # Exact at 4 bits. One value alone sets the scale: with ties, error feedback doubles rounding errors in every round.
-_SHARED_MAGNITUDES = AMPLITUDE * np.float32([1] + [6 / 7] * (BLOCK_SIZE - 1))
+_SHARED_MAGNITUDES = AMPLITUDE * np.float32([1] + [6 / 8] * (BLOCK_SIZE - 1))
 _SCALES = dict.fromkeys(TENSOR_NAMES, 1.0) | {EMBEDDED_NAME: 2.0**-24}
 
 
@@ -58,7 +58,7 @@ def create_model(worker_count, parameter_count=0, names=TENSOR_NAMES, rule=None)
 
 def generate_samples(round_number, mark):
     """Returns integers that 4 bits encode exactly. The first sets the scale; its alternating sign bounds its sum."""
-    return np.r_[7 * (-1) ** round_number, np.random.default_rng(mark).integers(-6, 7, BLOCK_SIZE - 1)]
+    return np.r_[8 * (-1) ** round_number, np.random.default_rng(mark).integers(-6, 7, BLOCK_SIZE - 1)]
 
 
 def decode_samples(aggregate):
@@ -123,9 +123,9 @@ def measure_average(aggregate, worker_count, round_number, workers):
     for blocks, update in _iterate_shared_updates(aggregate, worker_count, round_number):
         bounds += _get_range(blocks / update)
     first_block = round_number % PHASE_COUNT * worker_count
-    # Quantization keeps the largest magnitude of a block.
-    peaks = np.stack([np.abs(aggregate[name][first_block:][:worker_count]).max(axis=1) for name in TENSOR_NAMES])
-    weight_ranges = {worker: _get_range(peaks[:, worker] / _MAGNITUDES.max()) for worker in workers}
+    # An upload's quantization error is orthogonal to its block.
+    products = np.stack([np.abs(aggregate[name][first_block:][:worker_count]) @ _MAGNITUDES for name in TENSOR_NAMES])
+    weight_ranges = {worker: _get_range(products[:, worker] / (_MAGNITUDES @ _MAGNITUDES)) for worker in workers}
     return Average(_get_range(bounds), weight_ranges, int(aggregate["worker_mark"][0]))
 
 

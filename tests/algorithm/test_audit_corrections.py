@@ -10,7 +10,7 @@ from pullpush.algorithm.audit.picks import assign_audit
 from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.state import create_state
 from pullpush.algorithm.audit.weights import weigh_round
-from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
+from pullpush.algorithm.codec import compute_weighted_sum, decode, encode, get_encoded_size
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.defaults import resolve_settings
 from pullpush.algorithm.kernels import BLOCK_SIZE
@@ -18,6 +18,7 @@ from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
 from pullpush.algorithm.sketch import Projection
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 
 WORKER_COUNT = 12
 BLOCK_TENSORS = np.repeat(np.arange(3), [6, 1, 3])
@@ -39,6 +40,7 @@ def measure_errors(bits, forged_round=None):
     workers = [ConsensusState(settings, BLOCK_TENSORS, gain) for gain in compute_gain_factors(settings, SHARD_SIZES)]
     projection, state = Projection(1, BLOCK_TENSORS), create_state(WORKER_COUNT, 3)
     model = np.zeros(len(BLOCK_TENSORS) * BLOCK_SIZE, np.float32)
+    residual = np.zeros(get_encoded_size(len(model), RESIDUAL_BITS), np.uint8)
     biases = generator.standard_t(3, (WORKER_COUNT, len(model)))
     is_reset, spread, errors, corrections = np.ones(WORKER_COUNT, bool), 0.0, {}, {}
     for number in range(1, 61):
@@ -81,7 +83,10 @@ def measure_errors(bits, forged_round=None):
         audited_round = weigh_round(state, inputs, settings, policy, SECRET)
         state, spread, is_reset[sealed] = audited_round.state, audited_round.result.spread, False
         update = compute_weighted_sum(payloads, bits[0], audited_round.result.weights[:, BLOCK_TENSORS], model.copy())
-        decode(encode(update, bits[1], dither_seed=number), bits[1], update)
+        if settings.has_sum_feedback:
+            decode(encode_with_feedback(update, bits[1], residual, residual), bits[1], update)
+        else:
+            decode(encode(update, bits[1], "peak", dither_seed=number), bits[1], update)
         for index in sealed:
             workers[index].absorb_aggregate(update, model)
             if (index, number) == (0, forged_round):
@@ -98,14 +103,15 @@ def measure_errors(bits, forged_round=None):
     return errors
 
 
-@pytest.mark.parametrize("bits", [(4, 8), (4, 4), (8, 8), (32, 32)])
+@pytest.mark.parametrize("bits", [(4, 8), (4, 4), (4, 3), (8, 8), (32, 32)])
 def test_honest_corrections_stay_within_the_tolerance(bits):
     errors = measure_errors(bits)
     assert len(errors) > 500
     assert max(errors.values()) < (1e-3 if bits == (32, 32) else 0.7)
 
 
-def test_forged_correction_of_half_a_spread_fails_in_later_rounds():
-    errors = measure_errors((4, 8), forged_round=25)
+@pytest.mark.parametrize("download_bits", [3, 8])
+def test_forged_correction_of_half_a_spread_fails_in_later_rounds(download_bits):
+    errors = measure_errors((4, download_bits), forged_round=25)
     assert errors[0, 24] < 0.7
     assert min(errors[0, number] for number in range(25, 35)) > 1

@@ -1,4 +1,4 @@
-"""The leader's CPU type must not change a round's weights."""
+"""A server's CPU type must not change a round's weights or its aggregate."""
 
 import os
 import subprocess
@@ -16,6 +16,7 @@ import hashlib
 import numpy as np
 
 from harness.sketch_fleet import Fleet
+from pullpush.algorithm.sum_encoding import encode_with_feedback
 
 fleet = Fleet(50)
 biases = 0.3 * fleet.draw_sketches(10).repeat(5, axis=0)
@@ -31,6 +32,10 @@ for _ in range(30):
     for array in (result.weights, result.state, np.array([result.spread, result.rate_factor])):
         digest.update(array.tobytes())
 assert min_fraction < 0.9
+residual = np.zeros(40 * 260, np.uint8)
+for bits in (3, 4, 3):
+    values = fleet.draw_sketches(10).astype(np.float32).ravel()
+    digest.update(encode_with_feedback(values, bits, residual, residual).tobytes())
 print(digest.hexdigest())
 """
 
@@ -40,7 +45,7 @@ def compute_digest(variables):
     return subprocess.check_output(command, env=os.environ | variables, cwd=Path(__file__).parents[2], timeout=300)
 
 
-def test_weights_are_the_same_without_vector_extensions(tmp_path):
+def test_weights_and_codes_are_the_same_without_vector_extensions(tmp_path):
     extensions = np.show_config("dicts")["SIMD Extensions"].get("found", [])
     oldest_cpu = {
         "OPENBLAS_CORETYPE": "Nehalem",

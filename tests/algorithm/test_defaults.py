@@ -42,6 +42,7 @@ def test_every_derived_value_is_valid_in_a_cluster_file():
     for size in itertools.product((1, 3, 64, 4096), (1, 2, 1000, 10**9), (1, 21, 10**6)):
         values = msgspec.to_builtins(resolve_size(*size))
         assert AUTO not in values.values()
+        assert values.pop("quantizer") == "fitted"  # Only a stored run has another.
         assert msgspec.to_builtins(msgspec.convert(values, AlgorithmSettings)) == values
 
 

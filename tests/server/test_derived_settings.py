@@ -59,3 +59,15 @@ def test_run_of_the_first_release_keeps_its_values_if_the_cluster_file_omits_the
     manifest = Store(STORED_RUN).read_record(0).manifest
     settings = manifest.get_algorithm(config)
     assert (settings.outer_rate, settings.outer_momentum, settings.drift_decay) == (1.3, 0.9, 0.97)
+    assert (settings.download_bits, settings.quantizer) == (8, "peak")
+
+
+@pytest.mark.parametrize(("download_bits", "site_sum_bits"), [(4, 8), (8, 8), (32, 32)])
+def test_run_of_an_earlier_release_keeps_its_codecs_in_a_large_fleet(download_bits, site_sum_bits):
+    config = create_config(worker_count=64)
+    settings = create_slicing(download_bits=download_bits).manifest.get_algorithm(config)
+    assert (settings.download_bits, settings.site_sum_bits) == (download_bits, site_sum_bits)
+    assert (settings.quantizer, settings.has_sum_feedback) == ("peak", False)
+    settings = create_manifest(create_config(algorithm=AlgorithmSettings(download_bits=3))).get_algorithm(config)
+    assert (settings.download_bits, settings.site_sum_bits) == (3, 3)
+    assert (settings.quantizer, settings.has_sum_feedback) == ("fitted", True)

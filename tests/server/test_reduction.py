@@ -7,6 +7,7 @@ from pullpush.algorithm.codec import decode, encode
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
+from pullpush.protocol.records import resolve_algorithm
 from pullpush.server.aggregator.reduction import create_reduction
 from tests.server.builders import SPECS, create_config, create_slicing
 
@@ -31,7 +32,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count, s
             statistics=statistics and statistics.select_rows(rows),
             **fields,
         )
-        reductions.append(create_reduction(config.algorithm, slicing, plan, [payloads[row] for row in rows]))
+        reductions.append(create_reduction(resolve_algorithm(config), slicing, plan, [payloads[row] for row in rows]))
     owner = reductions[0]
     summing = [
         (name, source) for name, source in zip(sources, reductions, strict=True) if name in owner.summing_sources
@@ -51,7 +52,7 @@ def reduce_over_sites(config, slicing, index, payloads, weights, source_count, s
     return received
 
 
-@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2)])
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-6), (8, 0.02), (4, 0.2), (3, 0.3)])
 def test_site_sums_add_up_to_the_weighted_sum(bits, tolerance):
     config = create_config(algorithm=AlgorithmSettings(upload_bits=32, download_bits=bits))
     slicing = create_slicing(LARGE_SPECS, 1, bits)
@@ -107,7 +108,7 @@ def test_aggregator_without_contributions_has_an_empty_site_sum(rule):
     for index in slicing.indices:
         fields = {"round": 1, "attempt": "a", "owner": "own", "sources": ["other"], "tokens": [], "weights": b""}
         reduction = create_reduction(
-            config.algorithm,
+            resolve_algorithm(config),
             slicing,
             ReducePlan(slice_index=index, contributor_count=9, byzantine_count=0, **fields),
             [],

@@ -14,6 +14,7 @@ from pullpush.config import Config
 from pullpush.errors import UnavailableError
 from pullpush.protocol.layout import TensorSpec
 from pullpush.protocol.messages import ReducePlan
+from pullpush.protocol.records import resolve_algorithm
 from pullpush.server.aggregator.reduction import ParameterReduction
 from pullpush.server.aggregator.service import Aggregator
 from pullpush.server.aggregator.slice_job import SliceJob
@@ -52,7 +53,7 @@ async def start_exchange(directory):
         fields = {"round": 1, "attempt": "a", "slice_index": 0, "owner": NAMES[0], "sources": NAMES, "tokens": [0]}
         plan = ReducePlan(contributor_count=2, byzantine_count=0, weights=np.float32(1).tobytes(), **fields)
         payload = encode(np.full(SLICING.get_value_count(0), value, np.float32), config.algorithm.upload_bits)
-        reduction = reduction_type(config.algorithm, SLICING, plan, [payload])
+        reduction = reduction_type(resolve_algorithm(config), SLICING, plan, [payload])
         reduction.gate = gate
         jobs.append(SliceJob(service.name, service.transport, reduction))
     services[0]._state.jobs[1, "a", 0] = jobs[0]

@@ -1,19 +1,38 @@
 """Blockwise encodings of float32 vectors whose length is a multiple of BLOCK_SIZE.
 
-A payload of 4 or 8 bits is one little-endian float32 scale per block, then the codes. A value is
-`scale * (code - 2 ** (bits - 1))`. At 4 bits, byte j of a block holds value j in its low half and value j + 128 in its
-high half. A payload of 32 bits is the values themselves. Decoding is part of the stored format.
+A payload of 3, 4 or 8 bits is one little-endian float32 scale per block, then the codes. A value is
+`scale * (code - 2 ** (bits - 1))`. A block's codes are n words, and word j holds the values j, j + n, and so on, from
+its low bits up. A word is one byte, but at 3 bits it is the bytes j, j + 32 and j + 64. A payload of 32 bits is the
+values themselves. Decoding is part of the stored format, and encoding gives the same bytes on every CPU.
 """
 
 from __future__ import annotations
 
 import numpy as np
 
-from pullpush.algorithm.kernels import BLOCK_SIZE, GROUP_SIZE, ByteGroup, Bytes, Floats, Matrix, compile_kernel
+from pullpush.algorithm.kernels import (
+    BLOCK_SIZE,
+    GROUP_SIZE,
+    ByteGroup,
+    Bytes,
+    Floats,
+    Matrix,
+    compile_block_function,
+    compile_kernel,
+)
+from pullpush.algorithm.settings import Quantizer
 
 SEGMENT_BLOCKS = 512
 """The unit of pipelining. Its 512 KiB of float32 values stay in the L2 cache from one pass to the next."""
-_HALF_BLOCK = BLOCK_SIZE // 2
+_MIN_MAGNITUDE = 1e-37
+"""Smaller scales and peaks count as zero, because their inverse could overflow."""
+_STEP_FACTOR = 0.4
+"""The step at 3 bits, as a multiple of `sum(|x| ** 3) / sum(x ** 2)`, which ignores zeros and grows with the tails. At
+4 bits, clipping would gain little and double the residual of a persistent update: see journal/compression.md."""
+_MAX_SCALE_GROWTH = 1.5
+"""Over the least-squares scale. Below 2, the error is smaller than the block, so error feedback is stable."""
+_FIXED_POINT_UNIT = np.float32(2**16)
+"""A block's sums are taken in int32, which vectorizes and is exact in any order. No sum exceeds 2 ** 14."""
 _DITHER_COUNT = 4096
 _DITHER = np.random.RandomState(0).uniform(-0.499, 0.499, _DITHER_COUNT + BLOCK_SIZE).astype(np.float32)
 _NO_DITHER = np.zeros_like(_DITHER)
@@ -38,25 +57,60 @@ def split_payload(payload: Bytes, value_count: int, bits: int) -> tuple[Floats, 
     return payload[:float_bytes].view(np.float32), payload[float_bytes:]
 
 
+@compile_block_function
+def _store_value(value: np.float32, weight: float | None, output: Floats, index: int) -> None:
+    if weight is None:
+        output[index] = value
+    else:
+        output[index] += weight * value
+
+
 @compile_kernel(inline=True)
-def decode_block(floats: Floats, codes: Bytes, bits: int, block: int, output: Floats) -> None:
-    """Writes the BLOCK_SIZE values of one block to `output`."""
-    if bits == 4:
-        scale = floats[block]
-        source = codes[block * _HALF_BLOCK : (block + 1) * _HALF_BLOCK]
-        for j in range(_HALF_BLOCK):
-            output[j] = scale * (np.float32(np.uint8(source[j] & 15)) - np.float32(8))
-        for j in range(_HALF_BLOCK):
-            output[j + _HALF_BLOCK] = scale * (np.float32(np.uint8(source[j] >> 4)) - np.float32(8))
+def _unpack_codes(scale: np.float32, codes: Bytes, bits: int, block: int, weight: float | None, output: Floats) -> None:
+    """`bits` must be a literal, so that the inner loops are unrolled and the outer one is vectorized."""
+    source = codes[block * BLOCK_SIZE * bits // 8 : (block + 1) * BLOCK_SIZE * bits // 8]
+    word_bytes = 3 if bits == 3 else 1
+    word_count = BLOCK_SIZE * bits // 8 // word_bytes
+    for j in range(word_count):
+        word = np.int32(0)
+        for k in range(word_bytes):
+            word = np.int32(word | (source[j + k * word_count] << (8 * k)))
+        for k in range(BLOCK_SIZE // word_count):
+            code = (word >> (k * bits)) & ((1 << bits) - 1)
+            value = scale * np.float32(np.int32(code - (1 << (bits - 1))))
+            _store_value(value, weight, output, j + k * word_count)
+
+
+@compile_kernel(inline=True)
+def _pack_codes(levels: Floats, bits: int, block: int, codes: Bytes) -> None:
+    """The inverse of `_unpack_codes` at a scale of 1."""
+    target = codes[block * BLOCK_SIZE * bits // 8 : (block + 1) * BLOCK_SIZE * bits // 8]
+    word_bytes = 3 if bits == 3 else 1
+    word_count = BLOCK_SIZE * bits // 8 // word_bytes
+    for j in range(word_count):
+        word = np.int32(0)
+        for k in range(BLOCK_SIZE // word_count):
+            code = np.int32(levels[j + k * word_count]) + (1 << (bits - 1))
+            word = np.int32(word | (code << (k * bits)))
+        for k in range(word_bytes):
+            target[j + k * word_count] = np.uint8(word >> (8 * k))
+
+
+@compile_block_function
+def decode_block(
+    floats: Floats, codes: Bytes, bits: int, block: int, output: Floats, weight: float | None = None
+) -> None:
+    """Writes the BLOCK_SIZE values of one block to `output`, or adds `weight` times them to it."""
+    if bits == 3:
+        _unpack_codes(floats[block], codes, 3, block, weight, output)
+    elif bits == 4:
+        _unpack_codes(floats[block], codes, 4, block, weight, output)
     elif bits == 8:
-        scale = floats[block]
-        source = codes[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        for j in range(BLOCK_SIZE):
-            output[j] = scale * (np.float32(source[j]) - np.float32(128))
+        _unpack_codes(floats[block], codes, 8, block, weight, output)
     else:
         values = floats[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
         for j in range(BLOCK_SIZE):
-            output[j] = values[j]
+            _store_value(values[j], weight, output, j)
 
 
 @compile_kernel()
@@ -70,66 +124,130 @@ def _accumulate_payloads(
     payloads: ByteGroup, float_bytes: int, bits: int, weights: Matrix, first_block: int, total: Floats
 ) -> None:
     """Adds one payload for each row of `weights`."""
-    values = np.empty(BLOCK_SIZE, np.float32)
     for row in range(len(weights)):
         floats = payloads[row][:float_bytes].view(np.float32)
         codes = payloads[row][float_bytes:]
         for block in range(len(total) // BLOCK_SIZE):
-            decode_block(floats, codes, bits, first_block + block, values)
-            weight = weights[row, block]
             target = total[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-            for j in range(BLOCK_SIZE):
-                target[j] += weight * values[j]
+            decode_block(floats, codes, bits, first_block + block, target, weights[row, block])
+
+
+@compile_block_function
+def _pack_block(levels: Floats, bits: int, block: int, codes: Bytes) -> None:
+    if bits == 3:
+        _pack_codes(levels, 3, block, codes)
+    elif bits == 4:
+        _pack_codes(levels, 4, block, codes)
+    else:
+        _pack_codes(levels, 8, block, codes)
+
+
+@compile_block_function
+def _find_peak(block_values: Floats, scratch: Floats) -> float:
+    """Returns the value of the largest magnitude, which is not finite if any value is not."""
+    # Integer maxima vectorize, and rank NaN highest.
+    value_bits = block_values.view(np.int32)
+    largest_magnitude = np.int32(0)
+    largest_positive = np.int32(0)
+    for j in range(BLOCK_SIZE):
+        largest_magnitude = max(largest_magnitude, np.int32(value_bits[j] & 0x7FFFFFFF))
+        largest_positive = max(largest_positive, value_bits[j])
+    scratch.view(np.int32)[0] = largest_magnitude
+    peak: float = scratch[0] if largest_positive == largest_magnitude else -scratch[0]
+    return peak
+
+
+@compile_block_function
+def _add_fixed_point(total: np.int32, term: np.float32) -> np.int32:
+    return np.int32(total + np.int32(np.rint(term * _FIXED_POINT_UNIT)))
 
 
 @compile_kernel()
-def _quantize_blocks(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
-    """Leaves the quantization error in `values`."""
-    zero_code = np.float32(1 << (bits - 1))
-    limit = zero_code - np.float32(1)
-    levels = np.empty(BLOCK_SIZE, np.uint8)
-    magnitude_bits = np.empty(1, np.int32)
-    magnitude = magnitude_bits.view(np.float32)
-    value_bits = values.view(np.int32)
+def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scales: Floats, codes: Bytes) -> None:
+    """Gives each block's largest magnitude the highest level, and leaves the error in `values`."""
+    highest_level = np.float32((1 << (bits - 1)) - 1)
+    levels = np.empty(BLOCK_SIZE, np.float32)
+    scratch = np.empty(1, np.float32)
     for block in range(len(scales)):
         source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        source_bits = value_bits[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        # An integer maximum vectorizes, and ranks NaN highest, so a non-finite value gives a non-finite scale.
-        largest = np.int32(0)
-        for j in range(BLOCK_SIZE):
-            largest = max(largest, np.int32(source_bits[j] & 0x7FFFFFFF))
-        magnitude_bits[0] = largest
-        scale = magnitude[0] / limit
+        scale = abs(_find_peak(source, scratch)) / highest_level
         scales[block] = scale
-        inverse = np.float32(1) / scale if scale > 1e-37 else np.float32(0)
+        inverse = np.float32(1) / scale if scale > _MIN_MAGNITUDE else np.float32(0)
         offset = (((block + 1) * 2654435761 + seed * 40503) * 2246822519 >> 20) & (_DITHER_COUNT - 1)
         noise = dither[offset : offset + BLOCK_SIZE]
         for j in range(BLOCK_SIZE):
             level = np.rint(source[j] * inverse + noise[j])
             source[j] -= level * scale
-            levels[j] = np.uint8(np.int32(level + zero_code))
-        if bits == 4:
-            target = codes[block * _HALF_BLOCK : (block + 1) * _HALF_BLOCK]
-            for j in range(_HALF_BLOCK):
-                target[j] = levels[j] | (levels[j + _HALF_BLOCK] << 4)
-        else:
-            target = codes[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
+            levels[j] = level
+        _pack_block(levels, bits, block, codes)
+
+
+@compile_kernel()
+def _quantize_to_fit(values: Floats, bits: int, scales: Floats, codes: Bytes) -> None:
+    """Quantizes to 3 or 4 bits with a step that fits each block, and leaves the error in `values`. Zero stays zero.
+
+    There is one more negative level than positive ones, so the scale takes the sign that gives it to the peak.
+    """
+    lowest_level = -np.float32(1 << (bits - 1))
+    highest_level = -lowest_level - np.float32(1)
+    levels = np.empty(BLOCK_SIZE, np.float32)
+    scratch = np.empty(1, np.float32)
+    for block in range(len(scales)):
+        source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
+        peak = _find_peak(source, scratch)
+        if not _MIN_MAGNITUDE < abs(peak) < np.inf:
+            scales[block] = np.float32(0) * peak  # NaN if the peak is not finite.
+            levels[:] = 0
+            _pack_block(levels, bits, block, codes)
+            continue
+
+        # The sums are of values relative to the peak, so that no power overflows.
+        inverse_peak = np.float32(1) / peak
+        peak_level = lowest_level
+        if bits == 3:
+            square_sum = cube_sum = np.int32(0)
             for j in range(BLOCK_SIZE):
-                target[j] = levels[j]
+                magnitude = abs(source[j] * inverse_peak)
+                square_sum = _add_fixed_point(square_sum, magnitude * magnitude)
+                cube_sum = _add_fixed_point(cube_sum, magnitude * magnitude * magnitude)
+            peak_level = min(np.float32(-square_sum / (_STEP_FACTOR * cube_sum)), lowest_level)
+
+        square_sum = product_sum = level_square_sum = np.int32(0)
+        for j in range(BLOCK_SIZE):
+            unrounded = source[j] * inverse_peak * peak_level
+            level = np.rint(unrounded)
+            level = level if level > lowest_level else lowest_level
+            level = level if level < highest_level else highest_level
+            levels[j] = level
+            square_sum = _add_fixed_point(square_sum, unrounded * unrounded)
+            product_sum = _add_fixed_point(product_sum, level * unrounded)
+            level_square_sum = _add_fixed_point(level_square_sum, level * level)
+
+        # The least-squares scale shrinks the block, which delays a part of every update. The first of these factors
+        # makes the error orthogonal to the block.
+        factor = min(square_sum / product_sum, _MAX_SCALE_GROWTH * product_sum / level_square_sum)
+        scale = peak / peak_level * np.float32(factor)
+        scales[block] = scale
+        for j in range(BLOCK_SIZE):
+            source[j] -= levels[j] * scale
+        _pack_block(levels, bits, block, codes)
 
 
-def encode(values: Floats, bits: int, *, dither_seed: int | None = None, output: Bytes | None = None) -> Bytes:
+def encode(
+    values: Floats,
+    bits: int,
+    quantizer: Quantizer = "fitted",
+    *,
+    dither_seed: int | None = None,
+    output: Bytes | None = None,
+) -> Bytes:
     """Returns the payload, and overwrites `values` with the quantization error.
 
-    Rounds to nearest, or without bias if `dither_seed` is given: for callers that keep no error feedback.
+    Under 8 bits, "fitted" needs a caller that feeds that error back. Otherwise it rounds to nearest, or without bias if
+    `dither_seed` is given.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
-    floats, codes = split_payload(payload, len(values), bits)
-    if bits == 32:
-        floats[:] = values
-        values[:] = 0
-    else:
-        _quantize_blocks(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
+    Encoded(payload, len(values), bits).encode_blocks(0, values, quantizer, dither_seed)
     return payload
 
 
@@ -140,7 +258,7 @@ def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
 
 
 class Encoded:
-    """A payload whose blocks are read a few at a time, so that no full float32 copy is needed."""
+    """A payload whose blocks are read or written a few at a time, so that no full float32 copy is needed."""
 
     def __init__(self, payload: Bytes, value_count: int, bits: int) -> None:
         self._bits = bits
@@ -149,6 +267,21 @@ class Encoded:
     def decode_blocks(self, first_block: int, output: Floats) -> None:
         """Fills `output` with the values from `first_block` on."""
         _decode_values(self._floats, self._codes, self._bits, first_block, output)
+
+    def encode_blocks(
+        self, first_block: int, values: Floats, quantizer: Quantizer, dither_seed: int | None = None
+    ) -> None:
+        """Like `encode`, for the blocks from `first_block` on."""
+        float_section, codes = self.get_sections(slice(first_block, first_block + len(values) // BLOCK_SIZE))
+        floats = float_section.view(np.float32)
+        if self._bits == 32:
+            floats[:] = values
+            values[:] = 0
+        elif self._bits < 8 and quantizer == "fitted":
+            _quantize_to_fit(values, self._bits, floats, codes)
+        else:
+            dither = _NO_DITHER if dither_seed is None else _DITHER
+            _quantize_to_peak(values, self._bits, dither, dither_seed or 0, floats, codes)
 
     def get_sections(self, blocks: slice) -> tuple[Bytes, Bytes]:
         """Returns views of the float32 section and the codes of `blocks`. Concatenated, they are a payload of those."""

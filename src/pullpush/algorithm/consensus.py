@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.codec import encode
+from pullpush.algorithm.codec import Encoded, get_encoded_size, list_segments
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
 from pullpush.algorithm.settings import ResolvedSettings
 
@@ -131,9 +131,16 @@ class ConsensusState:
 
     def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:
         """Returns the payload of `local - start` in `blocks`, with error feedback."""
-        values = get_value_range(blocks)
-        _add_difference(self.local[values], self.start[values], self._residual_factors[blocks], self._residual[values])
-        return encode(self._residual[values], self._settings.upload_bits, output=output)
+        local, start, residual = (array[get_value_range(blocks)] for array in (self.local, self.start, self._residual))
+        factors = self._residual_factors[blocks]
+        bits = self._settings.upload_bits
+        payload = np.empty(get_encoded_size(len(local), bits), np.uint8) if output is None else output
+        encoded = Encoded(payload, len(local), bits)
+        for segment in list_segments(len(local)):
+            values = get_value_range(segment)
+            _add_difference(local[values], start[values], factors[segment], residual[values])
+            encoded.encode_blocks(segment.start, residual[values], self._settings.quantizer)
+        return payload
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""

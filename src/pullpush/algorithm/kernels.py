@@ -32,6 +32,17 @@ def _hash_source_files(function: Callable[..., Any]) -> int:
     return zlib.crc32(b"".join(Path(path).read_bytes() for path in (__file__, *map(inspect.getfile, functions))))
 
 
+def compile_block_function(function: _Function) -> _Function:
+    """Compiles a function that kernels call for each block. It cannot allocate, and uses plain IEEE operations.
+
+    It counts no references to its arrays, which would take as long as decoding the block.
+    """
+    import numba
+
+    options: dict[str, Any] = {"forceinline": True, "_nrt": False, "error_model": "numpy", "fastmath": False}
+    return cast(_Function, numba.njit(**options)(function))
+
+
 def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callable[[_Function], _Function]:
     """Compiles a function at import, for the types in its (postponed) annotations. The kernel releases the GIL.
 

@@ -10,7 +10,9 @@ if TYPE_CHECKING:
     Rule = str
 else:
     Rule = Literal[*RULES]
-Bits = Literal[4, 8, 32]
+UploadBits = Literal[4, 8, 32]
+DownloadBits = Literal[3, 4, 8, 32]
+Quantizer = Literal["fitted", "peak"]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 SecondMoment = Literal["tensor", "output", "element"]
 Auto = Literal["auto"]
@@ -46,13 +48,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md."""
 
     # Encoding
-    upload_bits: Bits = 4
-    download_bits: Bits = 8
-
-    @property
-    def site_sum_bits(self) -> Bits:
-        """Encoding of the sums that cross site links."""
-        return 32 if self.download_bits == 32 else 8
+    upload_bits: UploadBits = 4
+    download_bits: DownloadBits = 8
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
@@ -67,3 +64,15 @@ class ResolvedSettings(AlgorithmSettings, frozen=True, kw_only=True):
     drift_gain: float
     drift_decay: float
     second_moment: SecondMoment
+    quantizer: Quantizer = "fitted"
+    """For codes under 8 bits. The runs of releases up to 0.3.0 keep "peak", and have no error feedback on servers."""
+
+    @property
+    def site_sum_bits(self) -> int:
+        """Encoding of the sums that cross site links."""
+        return self.download_bits if self.quantizer == "fitted" else max(self.download_bits, 8)
+
+    @property
+    def has_sum_feedback(self) -> bool:
+        """Whether each aggregator adds the quantization error of a sum to its sum of the next round."""
+        return self.quantizer == "fitted" and self.download_bits < 8

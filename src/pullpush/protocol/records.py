@@ -19,8 +19,9 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.training_metrics import MetricSummary
 
-FORMAT_VERSION = 2
-"""Version 2 has calibration rounds, which a reader of version 1 would take for outer steps."""
+FORMAT_VERSION = 3
+"""Version 2 has calibration rounds, which a reader of version 1 would take for outer steps. Version 3 has codes of
+3 bits, another quantizer and audits."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -61,12 +62,14 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_algorithm(self, config: Config) -> ResolvedSettings:
         """Returns the settings of round 0, which neither added workers nor a new release's defaults change."""
-        values = msgspec.structs.asdict(_resolve_algorithm(config))
+        values = msgspec.structs.asdict(resolve_algorithm(config))
+        values |= {"download_bits": self.download_bits, "quantizer": "peak"}  # Up to 0.3.0, no quantizer is stored.
         stored = {name: self.settings.get(f"algorithm.{name}", value) for name, value in values.items()}
         return ResolvedSettings(**stored)
 
 
-def _resolve_algorithm(config: Config) -> ResolvedSettings:
+def resolve_algorithm(config: Config) -> ResolvedSettings:
+    """Returns the settings with which a new run would start."""
     run = config.run
     return resolve_settings(
         config.algorithm,
@@ -94,7 +97,7 @@ def compute_settings_hash(settings: dict[str, Any]) -> str:
 
 def resolve_fixed_settings(config: Config) -> dict[str, Any]:
     """Returns the `settings` of a new run's manifest: the fixed settings, with a value for each "auto"."""
-    return _flatten_settings(config.run, _resolve_algorithm(config))
+    return _flatten_settings(config.run, resolve_algorithm(config))
 
 
 class AttemptId(NamedTuple):

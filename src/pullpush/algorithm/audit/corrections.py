@@ -14,9 +14,10 @@ from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors
 
-_QUANTIZATION_ERRORS = {4: 0.7, 8: 0.04, 32: 0.0}
+_QUANTIZATION_ERRORS = {3: 0.4, 4: 0.7, 8: 0.04, 32: 0.0}
 """By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
-is computed from the update before rounding, so no exact test exists."""
+is computed from the update before rounding, so no exact test exists. 3 bits are for aggregates with error feedback:
+their error is 0.2 of the norm, and twice that after a drop of the learning rate."""
 _MAX_VALUE = 1e30  # keeps a hostile upload with a hostile rate finite in float32
 
 

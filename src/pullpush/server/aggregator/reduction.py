@@ -1,6 +1,10 @@
-"""An aggregator's arithmetic for one slice of one attempt. Results depend only on the plan and the payloads."""
+"""An aggregator's arithmetic for one slice of one attempt.
+
+Results depend only on the plan, the payloads and the parent round's residuals.
+"""
 
 from abc import ABC, abstractmethod
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -14,12 +18,25 @@ from pullpush.algorithm.codec import (
 )
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.settings import ResolvedSettings
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.protocol.channels.interface import Channel
 from pullpush.protocol.messages import ReducePlan
+from pullpush.protocol.records import AttemptId
 from pullpush.storage.model_state import Slicing
 
 _COORDINATE_CHUNK_BLOCKS = 32
+
+
+@dataclass
+class Residuals:
+    """An aggregator's quantization errors in one slice of one attempt, as payloads of segments."""
+
+    attempt_id: AttemptId
+    owner: str
+    site_sum: Bytes
+    aggregate: Bytes
+    """Only `owner` computes it, and the next round's owner fetches it, so the bytes do not depend on who owns."""
 
 
 class Reduction(ABC):
@@ -37,6 +54,9 @@ class Reduction(ABC):
     """The sources whose site sums the owner needs, in summation order."""
     measures_links: bool
     """Whether the site sums of all sources have one size, so that their arrival times compare the site links."""
+    parent_residuals: Residuals | None = None
+    residuals: Residuals | None = None
+    """None without error feedback. They are complete once the aggregate is."""
 
     @abstractmethod
     def split_site_sum(self, size: int) -> list[int]:
@@ -56,12 +76,16 @@ class Reduction(ABC):
 
 
 def create_reduction(
-    settings: AlgorithmSettings, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]
+    settings: ResolvedSettings,
+    slicing: Slicing,
+    plan: ReducePlan,
+    payloads: list[Bytes],
+    parent_residuals: Residuals | None = None,
 ) -> Reduction:
     """Returns the reduction of `payloads`, which `plan.tokens` name."""
     if channel := slicing.get_channel(plan.slice_index):
         return ChannelReduction(channel.bind_plan(plan.statistics) if plan.statistics else channel, plan, payloads)
-    return ParameterReduction(settings, slicing, plan, payloads)
+    return ParameterReduction(settings, slicing, plan, payloads, parent_residuals)
 
 
 class ChannelReduction(Reduction):
@@ -100,7 +124,14 @@ class ParameterReduction(Reduction):
 
     measures_links = True
 
-    def __init__(self, settings: AlgorithmSettings, slicing: Slicing, plan: ReducePlan, payloads: list[Bytes]) -> None:
+    def __init__(
+        self,
+        settings: ResolvedSettings,
+        slicing: Slicing,
+        plan: ReducePlan,
+        payloads: list[Bytes],
+        parent_residuals: Residuals | None = None,
+    ) -> None:
         self.plan = plan
         self._settings = settings
         self._rule = create_rule(settings)
@@ -112,6 +143,12 @@ class ParameterReduction(Reduction):
         self.site_sum_size = 0
         if plan.tokens and not self._rule.is_coordinate_wise:
             self.site_sum_size = slicing.get_payload_size(plan.slice_index, settings.site_sum_bits)
+        if settings.has_sum_feedback:
+            size = slicing.get_payload_size(plan.slice_index, RESIDUAL_BITS)
+            self.parent_residuals = parent_residuals
+            # The pages of an array that this aggregator does not write take no memory.
+            site_sum, aggregate = np.zeros(size, np.uint8), np.zeros(size, np.uint8)
+            self.residuals = Residuals(AttemptId(plan.round, plan.attempt), plan.owner, site_sum, aggregate)
 
     def split_site_sum(self, size: int) -> list[int]:
         return self._list_sizes(self._settings.site_sum_bits) if size else []
@@ -158,8 +195,18 @@ class ParameterReduction(Reduction):
             target[:] = self._rule.combine_coordinates(rows, self.plan.byzantine_count)
 
     def _encode_segment(self, values: Floats, blocks: slice, bits: int, stage: int) -> Bytes:
-        seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
-        return encode(values, bits, dither_seed=seed)
+        """`stage` is 0 for the aggregate, and counts the sources from 1."""
+        if self.residuals is None:
+            seed = (self.plan.round * 1009 + self.plan.slice_index) * 101 + stage + 7919 * blocks.start
+            return encode(values, bits, "peak", dither_seed=seed)
+        block_size = get_encoded_size(BLOCK_SIZE, RESIDUAL_BITS)
+
+        def select_segment(residuals: Residuals) -> Bytes:
+            payload = residuals.site_sum if stage else residuals.aggregate
+            return payload[blocks.start * block_size : blocks.stop * block_size]
+
+        residual = select_segment(self.parent_residuals) if self.parent_residuals else None
+        return encode_with_feedback(values, bits, residual, select_segment(self.residuals))
 
 
 def _count_values(blocks: slice) -> int:

@@ -7,9 +7,11 @@ import secrets
 import msgspec
 from aiohttp import WSMsgType, web
 
+from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.concurrency import gather_all, race, start_task
 from pullpush.config import Config
-from pullpush.errors import ConfigError, UnavailableError
+from pullpush.errors import ConfigError, RefusedError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import (
     AggregatorOrder,
@@ -48,6 +50,7 @@ class Aggregator(Service):
         self._incarnation = secrets.token_hex(4)
         self._state = AggregatorState(name)
         self._offered_manifest: Manifest | None = None
+        self._algorithm: ResolvedSettings
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
         self._corrections = CorrectionStore(self, self._state)
@@ -55,6 +58,7 @@ class Aggregator(Service):
         self.add_route(routes.LINK, self._handle_link)
         self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
+        self.add_route(routes.RESIDUAL, self._handle_residual)
         serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
@@ -115,7 +119,8 @@ class Aggregator(Service):
         if link.manifest and (state.uploads is None or state.uploads.slicing.manifest != link.manifest):
             link.manifest.check_config(self.config)
             is_other_run = state.uploads is not None
-            state.uploads = Uploads(Slicing(link.manifest), self.config.algorithm, self._sketch_seed)
+            self._algorithm = link.manifest.get_algorithm(self.config)
+            state.uploads = Uploads(Slicing(link.manifest), self._algorithm, self._sketch_seed)
             self.budgets.set_limits(compute_aggregator_limits(state.uploads.slicing, state.uploads.bits))
         assert state.uploads is not None
         previous = link.announcement
@@ -175,11 +180,20 @@ class Aggregator(Service):
         state.cancel_jobs(earlier[:-1])
         # Memory peaks now. A worker that still needs the previous round gets it through the cache.
         state.cancel_jobs([key for key in state.jobs if key.round < plan.round])
-        reduction = create_reduction(self.config.algorithm, state.uploads.slicing, plan, payloads)
-        job = SliceJob(self.name, self.transport, reduction, exchange_lock)
-        state.jobs[JobKey(plan.round, plan.attempt, plan.slice_index)] = job
+        parent_residuals = state.get_parent_residuals(plan.slice_index)
+        reduction = create_reduction(self._algorithm, state.uploads.slicing, plan, payloads, parent_residuals)
+        key = JobKey(plan.round, plan.attempt, plan.slice_index)
+        job = state.jobs[key] = SliceJob(self.name, self.transport, reduction, exchange_lock)
+        if reduction.residuals:
+            state.residuals[key] = reduction.residuals
         state.changed.notify()
         return job
+
+    async def _handle_residual(self, call: Call) -> Bytes:
+        """Gives the residual of an aggregate that this aggregator owned to the owner of the next round."""
+        if (residuals := self._state.residuals.get(JobKey(*call.parse_blob()))) is None:
+            raise RefusedError("not-found", f"{self.name} has no residual of this attempt")
+        return residuals.aggregate
 
     async def _handle_exchange(self, call: Call) -> web.StreamResponse:
         """Takes another aggregator's site sum, if it has one, and meanwhile answers with the aggregate."""

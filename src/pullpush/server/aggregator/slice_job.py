@@ -1,6 +1,7 @@
 """An aggregator's part in one slice of one attempt: a pipeline of summing, exchanging and serving, by segment."""
 
 import asyncio
+import contextlib
 import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import Signal, gather_all, start_task
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal, gather_all, start_task
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.aggregator.reduction import Reduction
@@ -129,13 +130,20 @@ class SliceJob:
                 del self._site_segments[key]
             return await asyncio.to_thread(self._reduction.combine_segment, index, site_segments)
 
-        indices = range(len(self._reduction.segment_sizes))
-        await gather_all(
-            [
-                self.add_site_sum(self._name, self._compute_site_sum()),
-                self._append_segments(_iterate_results(start_task(combine(index)) for index in indices)),
-            ]
-        )
+        async def combine_segments() -> None:
+            await self._fetch_parent_residual()
+            indices = range(len(self._reduction.segment_sizes))
+            await self._append_segments(_iterate_results(start_task(combine(index)) for index in indices))
+
+        await gather_all([self.add_site_sum(self._name, self._compute_site_sum()), combine_segments()])
+
+    async def _fetch_parent_residual(self) -> None:
+        """Takes it over from the previous owner, if this attempt waits for that one anyway. Otherwise it is zero."""
+        parent = self._reduction.parent_residuals
+        if parent and parent.owner != self._name and parent.owner in self._plan.sources:
+            path = routes.RESIDUAL.get_path(*parent.attempt_id, self._plan.slice_index)
+            with contextlib.suppress(*TRANSIENT_ERRORS):
+                parent.aggregate = await self._transport.fetch(parent.owner, path)
 
 
 def _allocate_segments(sizes: Iterable[int]) -> Iterable[Bytes]:

@@ -9,6 +9,7 @@ from pullpush.protocol.messages import (
     Announcement,
 )
 from pullpush.server.aggregator.leader_link import LeaderLink
+from pullpush.server.aggregator.reduction import Residuals
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.uploads import Uploads
 
@@ -33,6 +34,8 @@ class AggregatorState:
         self.announcement: Announcement | None = None
         self.links: set[LeaderLink] = set()
         self.jobs: dict[JobKey, SliceJob] = {}
+        self.residuals: dict[JobKey, Residuals] = {}
+        """Those of `jobs`, and those of the attempt that committed the open round's parent."""
         self.changed = Signal()
 
     @property
@@ -55,7 +58,18 @@ class AggregatorState:
             raise RefusedError("not-found", f"{self._name} has no part in this attempt")
         return self.jobs[key]
 
+    def get_parent_residuals(self, slice_index: int) -> Residuals | None:
+        """Every attempt starts from those of the committed one, so a failed attempt changes nothing.
+
+        A calibration round leaves none, since no rule has judged its updates and no model contains them.
+        """
+        if self.announcement is None or self.announcement.head.rebased_layers is not None:
+            return None
+        return self.residuals.get(JobKey(*self.announcement.head.id, slice_index))
+
     def cancel_jobs(self, keys: list[JobKey]) -> None:
-        """Stops and forgets the jobs of `keys`."""
+        """Stops and forgets the jobs of `keys`, and the residuals that no later job can use."""
         for key in keys:
             self.jobs.pop(key).cancel()
+        head_id = self.announcement and self.announcement.head.id
+        self.residuals = {key: kept for key, kept in self.residuals.items() if key in self.jobs or key[:2] == head_id}

@@ -192,6 +192,7 @@ class Attempt:
         """Returns the payload bytes that leave each site: slices, sums, aggregates, sketches and the rule's state."""
         config = self._config
         slicing = self._slicing
+        algorithm = slicing.manifest.get_algorithm(config)
         totals = Counter[str]()
         sites = {name: server.site for name, server in config.servers.items()}
 
@@ -201,9 +202,7 @@ class Attempt:
         for name, plan in self.reduce_orders:
             index = plan.slice_index
             add_transfer(sites[plan.owner], sites[name], slicing.get_aggregate_size(index))
-            add_transfer(
-                sites[name], sites[plan.owner], create_reduction(config.algorithm, slicing, plan, []).site_sum_size
-            )
+            add_transfer(sites[name], sites[plan.owner], create_reduction(algorithm, slicing, plan, []).site_sum_size)
         replica_sites = [replica.site for replica in config.get_servers("replica")]
         worker_counts = Counter(config.worker_sites[worker] for worker in self.sealed)
         for site, names in self.placement.sites.items():

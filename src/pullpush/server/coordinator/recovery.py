@@ -27,6 +27,7 @@ from pullpush.protocol.records import (
     Manifest,
     Record,
     Resumption,
+    resolve_algorithm,
     resolve_fixed_settings,
 )
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
@@ -222,7 +223,7 @@ def _create_first_record(config: Config, membership: Membership, epoch: int, gen
         run_id=secrets.token_hex(8),
         tensors=layout.specs,
         slice_count=choose_slice_count(config, layout),
-        download_bits=config.algorithm.download_bits,
+        download_bits=resolve_algorithm(config).download_bits,
         snapshot_interval=config.run.snapshot_interval,
         settings=resolve_fixed_settings(config),
         outer_optimizer=get_default_optimizer_kind(),
