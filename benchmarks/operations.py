@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 import pullpush
-from benchmarks.sync_workload import create_tensors, start_workers, wait_for_workers
+from benchmarks.sync_workload import WorkerProcesses, create_tensors
 from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 
@@ -47,7 +47,7 @@ def measure_operations(options, cluster, directory):
             cluster.start()
             client.get_head()
         with measure_seconds("all_rounds"):
-            wait_for_workers(start_workers(options, cluster.config, range(cluster.config.worker_count)))
+            WorkerProcesses(options, cluster.config, range(cluster.config.worker_count)).wait_for_figures(0)
         with measure_seconds("join"):
             pullpush.ArrayWorker(tensors, path, specs=specs, index=0).close()
         for command in ("status", "log", "verify"):
@@ -67,7 +67,7 @@ def main():
     parser.add_argument("--parameters", type=int, default=25_000_000)
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--rounds", type=int, default=31, help="31 leaves the longest replay after a snapshot")
-    parser.set_defaults(compute_seconds=0.0, stragglers=False, together=False, trace=False, seed=0)
+    parser.set_defaults(compute_seconds=0.0, stragglers=False, together=False, resnet=False, seed=0)
     parser.set_defaults(slow_site=None, join_after_seconds=None)
     options = parser.parse_args()
     run = RunSettings(rounds=options.rounds)

@@ -58,6 +58,11 @@ def print_figures(figures):
         print(name, f"{value:.4g}" if isinstance(value, float) else json.dumps(value))
 
 
+def read_peak_megabytes(pid):
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 // 10**6
+
+
 def measure_servers(config):
     """Returns the CPU seconds and the peak resident megabytes of each of the run's servers on this machine."""
     usage = {}
@@ -67,7 +72,5 @@ def measure_servers(config):
             continue
         server_name = arguments[-1]
         cpu_times = process.cpu_times()
-        status = Path(f"/proc/{process.pid}/status").read_text()
-        peak_kibibytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1])
-        usage[server_name] = round(cpu_times.user + cpu_times.system, 1), peak_kibibytes * 1024 // 10**6
+        usage[server_name] = round(cpu_times.user + cpu_times.system, 1), read_peak_megabytes(process.pid)
     return {"server_cpu_seconds_and_peak_megabytes": usage}

@@ -1,8 +1,10 @@
-"""Measures utilization and sync time. Local steps are a delay; everything else is the real path, with TLS and fsync.
+"""Measures idle time, sync time and utilization on the real path, with TLS and fsync.
 
-On one machine:
+Local steps are a delay. With --resnet, the workers also train a ResNet-50 under `pullpush.Worker`. On one machine, over
+loopback or in network namespaces with capped links:
 
     python -m benchmarks.sync_round local --workers 64 --parameters 25000000 --compute-seconds 13
+    unshare --map-root-user --net python -m benchmarks.sync_round capped --resnet --workers 32 --compute-seconds 3
 
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
 `pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
@@ -12,34 +14,44 @@ host prints its servers' CPU time and peak memory, and the bytes that it sent to
 
 import argparse
 import collections
+import contextlib
 import itertools
+import math
 import re
 import shutil
 import socket
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
 
 import pullpush
 from benchmarks.run_figures import measure_servers, print_figures, summarize_run
-from benchmarks.sync_workload import create_tensors, start_workers, wait_for_workers
+from benchmarks.sync_network import CappedNetwork
+from benchmarks.sync_workload import WorkerProcesses, create_tensors, get_local_steps
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
-from pullpush.launcher.local.local_cluster import LocalCluster
-from pullpush.launcher.topology import get_worker_indices, plan_servers
+from pullpush.launcher.local.local_cluster import SITE_NAMES, LocalCluster
+from pullpush.launcher.processes import stop_processes
+from pullpush.launcher.topology import create_server_process, get_worker_indices, plan_servers
+from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 
-WARMUP_ROUNDS = 2
-"""Round 1 includes start-up and has no deadline yet; round 2 has the first estimate."""
+WARMUP_ROUNDS = 3
+"""Round 1 includes start-up, and may calibrate BatchNorm. The next has no deadline yet, and then the first estimate."""
 
 
 def get_settings(options):
     algorithm = {"rule": options.rule}
     if options.download_bits:
         algorithm["download_bits"] = options.download_bits
-    run = RunSettings(rounds=options.rounds + WARMUP_ROUNDS, deadline_seconds=options.deadline_seconds)
+    run = RunSettings(
+        rounds=options.rounds + WARMUP_ROUNDS,
+        local_steps=get_local_steps(options),
+        deadline_seconds=options.deadline_seconds,
+    )
     return run, AlgorithmSettings(**algorithm)
 
 
@@ -59,10 +71,43 @@ def run_local(options):
     ):
         pullpush.save_model(cluster.config.initial_model_path, *create_tensors(options))
         cluster.start()
-        workers = start_workers(options, cluster.config, range(options.workers))
-        figures = summarize_run(cluster.config, WARMUP_ROUNDS)
-        wait_for_workers(workers)
-        print_figures(measure_servers(cluster.config) | figures)
+        workers = WorkerProcesses(options, cluster.config, range(options.workers))
+        figures = workers.wait_for_figures(WARMUP_ROUNDS)
+        print_figures(measure_servers(cluster.config) | summarize_run(cluster.config, WARMUP_ROUNDS) | figures)
+
+
+def measure_site_traffic(config, network):
+    """Returns the megabytes that leave each site per round, from the end of the warm-up to the last commit."""
+    counts = []
+    for number in (WARMUP_ROUNDS, config.run.rounds):
+        while Store(config.get_data_directory("replica-0")).find_last_round() < number:
+            time.sleep(0.05)  # A client would add traffic between the sites.
+        counts.append(network.count_site_bytes())
+    round_count = config.run.rounds - WARMUP_ROUNDS
+    return {site: round((counts[1][site] - counts[0][site]) / round_count / 1e6, 1) for site in network.hosts}
+
+
+def run_capped(options):
+    sites, server_host_count = SITE_NAMES[: options.sites], options.aggregators_per_site
+    worker_host_count = math.ceil(options.workers / options.sites / options.workers_per_host)
+    network = CappedNetwork(sites, server_host_count + worker_host_count, options.host_gigabits, options.site_gigabits)
+    with contextlib.ExitStack() as stack:
+        options.directory = options.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        server_hosts = {site: hosts[:server_host_count] for site, hosts in network.hosts.items()}
+        write_plan(options, server_hosts, {site: hosts[server_host_count:] for site, hosts in network.hosts.items()})
+        save_initial_model(options)
+        config = load_config(options)
+        servers = [create_server_process(config, name, options.directory / f"{name}.log") for name in config.servers]
+        stack.callback(stop_processes, servers)
+        for server in servers:
+            with network.enter(config.servers[server.name].host):
+                server.start()
+        hosts = {index: host for host, indices in get_worker_indices(config).items() for index in indices}
+        workers = WorkerProcesses(options, config, hosts, lambda index: network.enter(hosts[index]))
+        with network.enter(config.servers["replica-0"].host):
+            traffic = {"megabytes_out_of_sites": measure_site_traffic(config, network)}
+            figures = workers.wait_for_figures(WARMUP_ROUNDS)
+            print_figures(measure_servers(config) | summarize_run(config, WARMUP_ROUNDS) | traffic | figures)
 
 
 def parse_hosts(entries):
@@ -74,9 +119,13 @@ def parse_hosts(entries):
 
 
 def run_plan(options):
+    write_plan(options, parse_hosts(options.server_hosts), parse_hosts(options.worker_hosts))
+
+
+def write_plan(options, server_hosts, worker_hosts):
     ports = collections.defaultdict(lambda: itertools.count(options.first_port))
-    servers = plan_servers(parse_hosts(options.server_hosts), True, lambda host: next(ports[host]))
-    hosts = [(site, host) for site, names in parse_hosts(options.worker_hosts).items() for host in names]
+    servers = plan_servers(server_hosts, True, lambda host: next(ports[host]))
+    hosts = [(site, host) for site, names in worker_hosts.items() for host in names]
     counts = [len(indices) for indices in np.array_split(range(options.workers), len(hosts))]
     workers = tuple(
         WorkerGroup(host=host, site=site, count=count) for (site, host), count in zip(hosts, counts, strict=True)
@@ -104,7 +153,7 @@ def run_host_workers(options):
     config = load_config(options)
     if not (indices := get_worker_indices(config).get(options.host)):
         raise SystemExit(f"{config.path} has no workers on --host {options.host}")
-    wait_for_workers(start_workers(options, config, indices))
+    print_figures(WorkerProcesses(options, config, indices).wait_for_figures(WARMUP_ROUNDS))
 
 
 def run_usage(options):
@@ -123,6 +172,7 @@ def run_usage(options):
 def main():
     commands = {
         "local": run_local,
+        "capped": run_capped,
         "plan": run_plan,
         "model": save_initial_model,
         "workers": run_host_workers,
@@ -139,9 +189,7 @@ def main():
     parser.add_argument(
         "--together", action="store_true", help="end all steps on a wall-clock multiple of --compute-seconds"
     )
-    parser.add_argument(
-        "--trace", action="store_true", help="print each worker's seconds from its last step to each phase"
-    )
+    parser.add_argument("--resnet", action="store_true", help="in place of --parameters and --tensors")
     parser.add_argument("--slow-site", help="all workers of this site need 3x the median time")
     parser.add_argument("--join-after-seconds", type=float, help="every fourth worker starts this late")
     parser.add_argument("--deadline-seconds", type=float)
@@ -151,6 +199,9 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--aggregators-per-site", type=int, default=1)
+    parser.add_argument("--workers-per-host", type=int, default=8, help="for `capped`, like the next two")
+    parser.add_argument("--host-gigabits", type=float, default=2.0)
+    parser.add_argument("--site-gigabits", type=float, default=1.0, help="for each pair of sites")
     parser.add_argument("--directory", type=Path, help="holds the cluster file and the data")
     parser.add_argument("--server-hosts", nargs="+", metavar="SITE=HOST,HOST")
     parser.add_argument("--worker-hosts", nargs="+", metavar="SITE=HOST,HOST")

@@ -1,12 +1,18 @@
 """The model and the workers of `benchmarks.sync_round`, whose local steps are a delay and whose updates are noise."""
 
+import contextlib
+import functools
 import gc
 import json
 import multiprocessing
+import os
+import queue
+import statistics
 import time
 
 import numpy as np
 
+from benchmarks.run_figures import read_peak_megabytes
 from pullpush.demo.stragglers import get_relative_slowdown
 from pullpush.protocol.layout import TensorSpec
 from pullpush.worker.array_worker import ArrayWorker
@@ -15,8 +21,44 @@ _SLOW_SITE_FACTOR = 3
 _POLL_INTERVAL_SECONDS = 0.025
 
 
+class RoundMeter:
+    """Measures each interval from a worker's last step of a round to its first step of the next."""
+
+    def __init__(self):
+        self.rows = []
+        self._stop = None
+        self._other_thread_seconds = 0.0
+
+    def record_stop(self):
+        self._stop = time.monotonic(), time.thread_time()
+
+    def record_start(self, round_number, milestones):
+        """The CPU time includes that of the other threads in the whole round, so no background work is hidden."""
+        other_thread_seconds = time.process_time() - time.thread_time()
+        if self._stop:
+            stopped_at, thread_seconds = self._stop
+            cpu_seconds = time.thread_time() - thread_seconds + other_thread_seconds - self._other_thread_seconds
+            phases = {name: reached_at - stopped_at for name, reached_at in milestones.items()}
+            self.rows.append(
+                {"round": round_number - 1, "idle": time.monotonic() - stopped_at, "cpu": cpu_seconds} | phases
+            )
+        self._other_thread_seconds = other_thread_seconds
+
+
+def _import_resnet():
+    from benchmarks import sync_resnet  # Hosts without --resnet need no torch.
+
+    return sync_resnet
+
+
+def get_local_steps(options):
+    return _import_resnet().LOCAL_STEPS if options.resnet else 500
+
+
 def create_tensors(options):
-    """Returns parameters in tensors of unequal sizes, and 0.2% as many buffer values, as in a ResNet-50."""
+    """Returns a ResNet-50, or parameters in tensors of unequal sizes and 0.2% as many buffer values."""
+    if options.resnet:
+        return _import_resnet().create_tensors()
     generator = np.random.default_rng(0)
     shares = generator.dirichlet(np.full(options.tensors, 0.3))
     sizes = np.maximum((shares * options.parameters).astype(int), 1)
@@ -28,12 +70,15 @@ def create_tensors(options):
     return tensors, specs
 
 
-def _get_slowdown(options, config, index, round_number):
+def _get_round_seconds(options, config, index, round_number):
+    seconds = options.compute_seconds
     if config.worker_sites[index] == options.slow_site:
-        return _SLOW_SITE_FACTOR
-    if options.stragglers:
-        return get_relative_slowdown(config.worker_count, round_number, options.seed, index)
-    return 1.0
+        seconds *= _SLOW_SITE_FACTOR
+    elif options.stragglers:
+        seconds *= get_relative_slowdown(config.worker_count, round_number, options.seed, index)
+    if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
+        seconds -= time.time() % seconds
+    return seconds
 
 
 def _simulate_steps(worker, started_at, seconds):
@@ -48,7 +93,7 @@ def _simulate_steps(worker, started_at, seconds):
     return step_count
 
 
-def run_worker(options, config, index, tensors, specs, noise):
+def _run_array_worker(options, tensors, specs, noise, config, index, meter, get_round_seconds):
     generator = np.random.default_rng(index)
     is_joiner = options.join_after_seconds is not None and index % 4 == 0
     if is_joiner:
@@ -60,38 +105,70 @@ def run_worker(options, config, index, tensors, specs, noise):
             seconds = round(time.monotonic() - joining_at, 2)
             print(json.dumps({"worker": index, "joined": worker.verified_commit.round, "seconds": seconds}), flush=True)
         while current := worker.begin_round():
-            started_at = time.monotonic()
-            seconds = options.compute_seconds * _get_slowdown(options, config, index, current.number)
-            if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
-                seconds -= time.time() % seconds
+            meter.record_start(current.number, worker.milestones)
+            started_at, seconds = time.monotonic(), get_round_seconds(current.number)
             offset = generator.integers(len(noise) - len(worker.parameters))
             worker.parameters += noise[offset : offset + len(worker.parameters)]
             step_count = _simulate_steps(worker, started_at, seconds)
-            stopped_at = time.monotonic()
+            meter.record_stop()
             # A delay does not react to drift correction, so the learning rate is given as one per step.
             worker.finish_round(step_count, float(step_count))
-            if options.trace:
-                phases = {name: round(reached_at - stopped_at, 3) for name, reached_at in worker.milestones.items()}
-                print(json.dumps({"round": current.number, "worker": index, **phases}), flush=True)
 
 
-def start_workers(options, config, indices):
-    tensors, specs = create_tensors(options)
-    noise = np.random.default_rng(1).standard_normal(options.parameters + 256 * options.tensors + 2**22, np.float32)
-    noise *= 1e-3
-    gc.freeze()
-    context = multiprocessing.get_context("fork")
-    processes = [
-        context.Process(target=run_worker, args=(options, config, index, tensors, specs, noise), daemon=True)
-        for index in indices
-    ]
-    for process in processes:
-        process.start()
-    return processes
+class WorkerProcesses:
+    """Forks the workers. `enter_host(index)` is a context in which that of worker `index` starts."""
 
+    def __init__(self, options, config, indices, enter_host=contextlib.nullcontext):
+        self._context = multiprocessing.get_context("fork")
+        self._results = self._context.Queue()
+        self._processes = []
+        self._training_megabytes = None
+        if options.resnet:
+            run_worker = _import_resnet().run_worker
+            self._start_process(lambda _: _import_resnet().train_alone())
+            self._training_megabytes = self._collect_results()[0][1]
+        else:
+            noise_size = options.parameters + 256 * options.tensors + 2**22
+            noise = np.random.default_rng(1).standard_normal(noise_size, np.float32) * np.float32(1e-3)
+            run_worker = functools.partial(_run_array_worker, options, *create_tensors(options), noise)
+        gc.freeze()
+        for index in indices:
+            get_round_seconds = functools.partial(_get_round_seconds, options, config, index)
+            with enter_host(index):
+                self._start_process(functools.partial(run_worker, config, index, get_round_seconds=get_round_seconds))
 
-def wait_for_workers(processes):
-    for process in processes:
-        process.join()
-    if failed := [process for process in processes if process.exitcode != 0]:
-        raise SystemExit(f"{len(failed)} of {len(processes)} workers failed")
+    def wait_for_figures(self, first_round):
+        """Returns the workers' figures for the rounds after `first_round`, once all workers have ended."""
+        results = self._collect_results()
+        rows = [row for worker_rows, _ in results for row in worker_rows if row["round"] > first_round]
+        numbers = sorted({row["round"] for row in rows})
+        idle_seconds = [statistics.mean(row["idle"] for row in rows if row["round"] == number) for number in numbers]
+        phases = ("encoded", "delivered", "sealed", "committed", "verified", "idle")
+        return {
+            "seconds_since_last_step": {name: round(statistics.mean(row[name] for row in rows), 3) for name in phases},
+            "worker_peak_megabytes": max(megabytes for _, megabytes in results),
+            "training_peak_megabytes": self._training_megabytes,
+            "worker_cpu_milliseconds": round(1000 * statistics.mean(row["cpu"] for row in rows), 1),
+            "idle_seconds": [round(seconds, 2) for seconds in idle_seconds[:100]],
+            "idle_seconds_median": statistics.median(idle_seconds),
+        }
+
+    def _start_process(self, function):
+        def run():
+            function(meter := RoundMeter())
+            self._results.put((meter.rows, read_peak_megabytes(os.getpid())))
+
+        self._processes.append(self._context.Process(target=run, daemon=True))
+        self._processes[-1].start()
+
+    def _collect_results(self):
+        results = []
+        while len(results) < len(self._processes):
+            with contextlib.suppress(queue.Empty):
+                results.append(self._results.get(timeout=1))
+                continue
+            if failed := [process for process in self._processes if process.exitcode]:
+                raise SystemExit(f"{len(failed)} of {len(self._processes)} workers failed")
+        while self._processes:
+            self._processes.pop().join()
+        return results
