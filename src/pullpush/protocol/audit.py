@@ -22,7 +22,7 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """The part of a contribution's header that makes its round repeatable. A replay must reproduce all of it."""
 
     state_hash: Annotated[str, Meta(max_length=64)]
-    """Hash of the `CarriedState` from which the round started."""
+    """Hash of the `CarriedState` from which the round started. After a reset it is no hash, and servers ignore it."""
     batch_count: Annotated[int, Meta(ge=0, le=2**32)]
     is_reset: bool
     """Whether that state is the initial one, which an auditor builds without the worker."""
@@ -32,6 +32,8 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     """Only an auditor with the same hash gets this worker's rounds."""
     gain_factor: Annotated[float, Meta(ge=0, le=1e6)] = 1.0
     """The worker's `Round.gain_factor`. A replay uses the one in its task, which the leader has checked."""
+    worker_count: Annotated[int, Meta(ge=0, le=2**20)] = 0
+    """The WORLD_SIZE with which the worker's process started. Workers may have been added since."""
 
 
 class StateRequest(Struct, frozen=True, kw_only=True):
@@ -82,11 +84,12 @@ class AuditEvent(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     worker: int
     host: str
-    verdict: Literal["passed", "repeat", "suspended", "reset", "retired", "convicted", "pardoned"]
+    verdict: Literal["passed", "repeat", "suspended", "reset", "retired", "convicted", "replaced", "pardoned"]
     rounds: tuple[int, ...] = ()
     """The replayed rounds."""
     auditor: str = ""
     detail: str = ""
+    """The auditor's text, or with `replaced` the `ReplacementReason` for which a spare has taken the index."""
 
 
 class AuditStatus(Struct, frozen=True, kw_only=True):

@@ -27,3 +27,5 @@ class AuditTask(Struct, frozen=True, kw_only=True):
     host: str
     """The only host from which the auditor accepts this audit's states."""
     contributions: tuple[AuditedContribution, ...]
+    worker_count: int = 0
+    """That of the committed membership, which bounds the one in each claim."""

@@ -199,7 +199,7 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
     earlier_nonces: dict[int, str] = {}
     """For each worker that is not in `sealed`, the nonce of its newest contribution in an earlier round."""
     revoked: tuple[int, ...] = ()
-    """The indices whose host is revoked. An index leaves them when another host takes it over."""
+    """The indices whose host is revoked or convicted. An index leaves them when another host takes it over."""
     revocations: tuple[Revocation, ...] = ()
     """Releases up to 0.2.3 stored none, and revoked indices; see `get_revocations`."""
     next_deadline_seconds: float | None = None
@@ -227,7 +227,8 @@ class Record(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_revocations(self) -> frozenset[Revocation]:
         """Returns every revocation up to this round."""
-        return frozenset(self.revocations or self.revoked)
+        has_roster = self.membership and self.membership.roster  # `revoked` then has the convicted hosts' indices too.
+        return frozenset(self.revocations if has_roster else self.revocations or self.revoked)
 
     @property
     def position(self) -> tuple[int, int]:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from pullpush.config import AuditorSpec, Config
 
 DEFAULT_TAKEOVER_SECONDS = 60.0
+CONVICTION_REASON = "convicted"
 
 Revocation = str | int
 """A host's name. Releases up to 0.2.3 stored a worker index, which is revoked for as long as its first host has it."""
@@ -34,6 +35,25 @@ class Handover(NamedTuple):
     host: str
 
 
+class Dismissal(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The audited rule's decision that `host` may not use `worker` again. A conviction covers all its indices."""
+
+    worker: int
+    host: str
+    reason: str
+    """A value of `ReplacementReason`."""
+    rounds: tuple[int, ...] = ()
+    """This and the next two fields are those of a conviction's `AuditEvent`."""
+    auditor: str = ""
+    detail: str = ""
+    is_pardoned: bool = False
+
+    @property
+    def is_conviction(self) -> bool:
+        """Whether two replays have found a mismatch."""
+        return self.reason == CONVICTION_REASON
+
+
 class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     """The workers' part of a `Membership`."""
 
@@ -45,6 +65,8 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
     auditors: tuple[AuditorSpec, ...] = ()
     """The leader gives audits to these only, and accepts no other's reports."""
     revoked_hosts: tuple[str, ...] = ()
+    dismissals: tuple[Dismissal, ...] = ()
+    """Every one since round 0, oldest first. Unlike a revocation, a pardon can undo one."""
     drained_indices: tuple[int, ...] = ()
     """Those that the operator has taken out of use. No host may use them."""
     pending_indices: tuple[int, ...] = ()
@@ -85,6 +107,22 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         former_hosts = (handover.former_host for handover in self.handovers)
         return frozenset((*self.listed_hosts, *self.hosts, *former_hosts, *(spare.host for spare in self.spares)))
 
+    @cached_property
+    def convicted_hosts(self) -> frozenset[str]:
+        """Those that are treated as revoked until a pardon."""
+        return frozenset(entry.host for entry in self.dismissals if entry.is_conviction and not entry.is_pardoned)
+
+    def list_convicted_workers(self) -> list[int]:
+        """Returns the indices that have a conviction with no pardon, also those that a spare has since taken over."""
+        return sorted({entry.worker for entry in self.dismissals if entry.is_conviction and not entry.is_pardoned})
+
+    def is_dismissed(self, host: str, index: int) -> bool:
+        """Returns whether the audited rule has barred `host` from `index`."""
+        is_replaced = any(
+            (entry.worker, entry.host, entry.is_pardoned) == (index, host, False) for entry in self.dismissals
+        )
+        return is_replaced or host in self.convicted_hosts
+
     @property
     def counted_indices(self) -> set[int]:
         """The indices in use, which the default quorum follows. Absent and revoked workers are among them."""
@@ -98,8 +136,8 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         return dict(groups)
 
     def find_revoked_indices(self, revocations: Collection[Revocation] = ()) -> frozenset[int]:
-        """Returns the indices whose current host is revoked, by `revoked_hosts` or by `revocations`."""
-        revoked = {*self.revoked_hosts, *revocations}
+        """Returns the indices whose current host is convicted, or revoked by `revoked_hosts` or by `revocations`."""
+        revoked = {*self.revoked_hosts, *self.convicted_hosts, *revocations}
         return frozenset(
             index
             for index, host in enumerate(self.hosts)
@@ -115,6 +153,8 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         """Returns the reason and the detail if `host` may not use `index`. Only `revoked` is a final refusal."""
         if host in self.revoked_hosts:
             return "revoked", f"the operator revoked worker {index} with its host {host}"
+        if host in self.convicted_hosts:
+            return "revoked", f"an audit convicted host {host}, so it may not run worker {index} until a pardon"
         if index >= len(self.hosts):
             return "unknown-worker", f"the run has {len(self.hosts)} workers, and no worker {index}"
         if host != self.hosts[index]:

@@ -64,6 +64,10 @@ def plan_edit(committed: Membership, proposed: Membership, algorithm: AlgorithmS
                 f"the file gives worker {index} to host {host}, which is revoked; if that is another machine now, "
                 "give it another name, which need not resolve",
             )
+        if roster.is_dismissed(host, index) and index not in roster.host_indices.get(host, ()):
+            raise RefusedError(
+                "revoked", f"the file gives worker {index} to host {host}, which the audits dismissed; pardon it first"
+            )
     for index in replaced_indices:
         if listed.hosts[index] != roster.hosts[index]:
             roster = hand_over_index(roster, index, listed.hosts[index])
@@ -210,7 +214,8 @@ def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waitin
         ]
         spares.sort(key=lambda spare: (spare.used_count == 0, spare.site is None))
         candidates = *(spare.host for spare in spares), roster.listed_hosts[index]
-        if host := next((host for host in candidates if host in available_hosts), None):
+        usable_hosts = (host for host in candidates if host in available_hosts and not roster.is_dismissed(host, index))
+        if host := next(usable_hosts, None):
             roster = hand_over_index(roster, index, host)
     return replace(membership, roster=roster)
 

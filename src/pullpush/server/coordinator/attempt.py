@@ -8,16 +8,17 @@ from functools import cached_property
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
+from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
 from pullpush.protocol.records import Commit, Record, SealedContribution, compute_settings_hash, get_fixed_settings
 from pullpush.protocol.training_metrics import summarize_metrics
 from pullpush.server.aggregator.reduction import create_reduction
+from pullpush.server.coordinator.audits.weighing import AuditedWeights, SealedAudits
 from pullpush.server.coordinator.batch_norm_votes import BatchNormVotes
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.round_state import Contribution, estimate_deadline
@@ -48,7 +49,7 @@ class Attempt:
         parent: Record,
         placement: Placement,
         contributions: Mapping[int, Contribution],
-        rule_state: Floats,
+        rule_state: Bytes | SealedAudits,
         pace: Pace,
     ) -> None:
         self.id = create_attempt_id(epoch)
@@ -72,7 +73,10 @@ class Attempt:
             step_fractions=np.array([member.header.steps for member in members]) / config.run.local_steps,
             max_filtered_count=min(2 * config.byzantine_count, config.undrained_count - config.quorum),
         )
-        reports = {worker: member.header.batch_norm for worker, member in self.sealed.items()}
+        weightless = rule_state.weightless if isinstance(rule_state, SealedAudits) else set()
+        reports = {
+            worker: member.header.batch_norm for worker, member in self.sealed.items() if worker not in weightless
+        }
         self._votes = BatchNormVotes(
             slicing.batch_norm_layers,
             parent.commit.batch_norm,
@@ -82,19 +86,32 @@ class Attempt:
         )
         schedule_round = self._votes.position_schedule(pace.schedule_round, config.run)
         self._pace = Pace(schedule_round, pace.next_local_steps, pace.pauses)
-        if self._votes.is_calibration:  # The updates are not applied, so the rule neither judges nor remembers them.
-            weights = np.full(inputs.squared_norms.shape, 1 / len(workers), np.float32)
-            self.rule_result = RuleResult(weights, np.ones(len(workers)), parent.commit.spread, rule_state)
+        self.audited: AuditedWeights | None = None
+        result, self.stored_rule_state = self._run_rule(inputs, rule_state)
+        if result is None:
+            fractions = np.isin(workers, list(reports)).astype(np.float64)
+            weights = np.broadcast_to(fractions[:, None] / len(reports), inputs.squared_norms.shape).astype(np.float32)
+            self.rule_result = RuleResult(weights, fractions, parent.commit.spread, EMPTY_RULE_STATE)
             self._coefficients = OuterCoefficients(0.0, 0.0, self._votes.list_rebased_layers())
         else:
-            self.rule_result = self._rule.compute_weights(inputs, rule_state)
+            self.rule_result = result
             self._coefficients = slicing.outer_optimizer.compute_coefficients(
                 slicing.manifest.get_algorithm(config), schedule_round, config.run.rounds
             ).damp_rate(self.rule_result.rate_factor)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
-        self._rule_state_bytes = self.rule_result.state.tobytes()
+        self._rule_state_bytes = self.stored_rule_state.tobytes()
+
+    def _run_rule(self, inputs: RuleInputs, state: Bytes | SealedAudits) -> tuple[RuleResult | None, Bytes]:
+        """Returns the result and the next state. A calibration round applies no update, so it has no result."""
+        if isinstance(state, SealedAudits):
+            self.audited = state.weigh_round(inputs, is_calibration=self._votes.is_calibration)
+            return self.audited.result, np.frombuffer(self.audited.stored_history, np.uint8)
+        if self._votes.is_calibration:
+            return None, state
+        result = self._rule.compute_weights(inputs, state.view(np.float32))
+        return result, result.state.view(np.uint8)
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
@@ -156,6 +173,7 @@ class Attempt:
             is_final=self._pace.schedule_round >= run.rounds,
             rebased_layers=self._coefficients.rebased_layers,
             batch_norm=self._votes.create_next_state(self.contributors),
+            correction_factor=self.audited.correction_factor if self.audited else 1.0,
         )
         fractions, lowest_fractions = self.rule_result.weight_fractions, self.rule_result.lowest_weight_fractions
         lowest_fractions = fractions if lowest_fractions is None else lowest_fractions
@@ -185,6 +203,8 @@ class Attempt:
             revoked=tuple(sorted(revoked)),
             pauses=self._pace.pauses,
             metrics=summarize_metrics(reports, self._config.worker_sites, self._config.byzantine_count),
+            audit_events=self.audited.events if self.audited else (),
+            unaudited_workers=self.audited.unaudited_workers if self.audited else (),
             next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
         )
 

@@ -2,7 +2,8 @@
 
 import textwrap
 import time
-from collections.abc import Callable, Set
+from collections.abc import Iterable, Set
+from typing import Protocol
 
 import msgspec
 
@@ -11,6 +12,7 @@ from pullpush.concurrency import Signal
 from pullpush.errors import RunFailedError
 from pullpush.protocol.messages import AggregatorReport, Announcement, Placement, WorkerReport
 from pullpush.server.coordinator.aggregator_links import AggregatorLinks
+from pullpush.server.coordinator.audits.keeper import AuditKeeper
 from pullpush.server.coordinator.exchange import Exchange
 from pullpush.server.coordinator.fleet import Fleet
 from pullpush.server.coordinator.placement import place_slices
@@ -25,16 +27,24 @@ MAX_WAIT_SECONDS = 1.0
 """Between two checks of the open round, so that a changed cluster file is noticed."""
 
 
+class Announcer(Protocol):
+    """Sends the current announcement."""
+
+    def __call__(self, workers: Iterable[int] | None = None) -> None:
+        """Sends it to `workers`, or to all."""
+
+
 class Collector:
     """`announce_to_workers` is called whenever the result of `get_announcement` has changed."""
 
-    def __init__(self, term: Term, subscribed: Set[int], announce_to_workers: Callable[[], None]) -> None:
+    def __init__(self, term: Term, subscribed: Set[int], announce_to_workers: Announcer) -> None:
         self._term = term
         self.announce_to_workers = announce_to_workers
         self.fleet = Fleet(subscribed, lambda: term.config.worker_count)
         self.links = AggregatorLinks(term, self.get_announcement, self._add_report, self.update_placement)
         self.exchange = Exchange(term.service.transport)
         self.changed = Signal()
+        self.audits = AuditKeeper(term, self._announce_orders) if term.config.algorithm.rule == "audited" else None
         self.failure: str | None = None
         self._first_round = term.run.head.round + 1
         self._is_placing = False
@@ -90,7 +100,9 @@ class Collector:
             decision = state.check_seal(time.monotonic(), self.fleet.connected, expected)
             self.wait_reason = decision.reason + self._describe_missing_workers()
             self.wait_reason += self._reachability.describe_reports()
-            if decision.should_seal:
+            if obstacle := self.audits and self.audits.find_seal_obstacle(state.contributions):
+                self.wait_reason = obstacle
+            elif decision.should_seal:
                 self.sealed_at = time.monotonic()
                 return
             if state.deadline_at != previous_deadline_at:
@@ -120,6 +132,7 @@ class Collector:
             failure=self.failure,
             has_other_schedule=worker in self._outvoted_workers,
             site=sites[worker] if worker is not None and worker < len(sites) else None,
+            audit=self.audits.get_order(worker) if self.audits and worker is not None else None,
         )
 
     def send_announcement(self) -> None:
@@ -174,6 +187,10 @@ class Collector:
         if report.kind == "diverged":
             self.state.refusals[worker] = "non-finite"
             self.changed.notify()
+
+    def _announce_orders(self, workers: Set[int]) -> None:
+        self.announce_to_workers(workers)
+        self.changed.notify()
 
     def _announce_discards(self) -> None:
         """Limits the rate, since a hostile worker can cause any number of discards."""

@@ -11,11 +11,11 @@ _WAITING_TIMEOUT_SECONDS = 5 * WAITING_REPORT_SECONDS
 
 
 def is_host_waiting(roster: Roster, host: str) -> bool:
-    """Returns whether `host` may still be given an index: as a spare, or one that a spare has taken from it."""
+    """Returns whether `host` may still be given an index: as a spare, after a pardon, or one that a spare has taken."""
     is_free_spare = any(spare.host == host and spare.used_count < spare.count for spare in roster.spares)
     lost_indices = (handover.worker for handover in roster.handovers if handover.former_host == host)
     has_lost_index = any(roster.listed_hosts[index] == host != roster.hosts[index] for index in lost_indices)
-    return host not in roster.revoked_hosts and (is_free_spare or has_lost_index)
+    return host not in roster.revoked_hosts and (is_free_spare or has_lost_index or host in roster.convicted_hosts)
 
 
 class HostPresence:

@@ -5,7 +5,7 @@ import logging
 import statistics
 import time
 from collections import deque
-from collections.abc import Callable, Set
+from collections.abc import Set
 
 import msgspec
 
@@ -19,7 +19,7 @@ from pullpush.protocol.roster import sort_revocations
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.attempt import Attempt
-from pullpush.server.coordinator.collector import Collector
+from pullpush.server.coordinator.collector import Announcer, Collector
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.failure import store_failure
 from pullpush.server.coordinator.pacing import Pacer
@@ -41,7 +41,7 @@ class Leader:
         view: ReplicaView,
         failure: RunFailure | None,
         subscribed: Set[int],
-        announce_to_workers: Callable[[], None],
+        announce_to_workers: Announcer,
     ) -> None:
         self.term = term
         self.collector = Collector(term, subscribed, announce_to_workers)
@@ -59,7 +59,8 @@ class Leader:
 
     async def run(self) -> None:
         """Leads until cancelled or deposed. A finished or failed run still answers its workers."""
-        await race(self.collector.links.run(), self._run_rounds(), self._replica_watch.run(), self.roster_keeper.run())
+        tasks = self.collector.links.run(), self._run_rounds(), self._replica_watch.run(), self.roster_keeper.run()
+        await race(*tasks, *([self.collector.audits.run()] if self.collector.audits else []))
 
     async def _run_rounds(self) -> None:
         await self.collector.start_placing()
@@ -96,9 +97,11 @@ class Leader:
         """Commits the open round, and opens the next."""
         term = self.term
         run = term.run
-        collector = self.collector
+        collector, audits = self.collector, self.collector.audits
         while True:
             # Seal: fix the contributions, the membership and the position in the schedule.
+            if audits:
+                audits.abandon_attempt()
             await collector.wait_for_seal()
             config = term.config
             membership = term.membership
@@ -109,8 +112,9 @@ class Leader:
 
             # Weigh: the rule decides on the sketches alone.
             placement = collector.state.placement
+            rule_state = audits.seal_round(contributions) if audits else run.rule_state
             attempt = await asyncio.to_thread(
-                Attempt, config, run.slicing, term.epoch, run.head, placement, contributions, run.rule_state, pace
+                Attempt, config, run.slicing, term.epoch, run.head, placement, contributions, rule_state, pace
             )
             weighed_at = time.monotonic()
             if len(attempt.contributors) < config.quorum:
@@ -134,7 +138,9 @@ class Leader:
         timings = self._create_timings(attempt, record, weighed_at, prepared_at)
 
         # Announce: only now may a worker learn of the round.
-        run.advance_head(record, attempt.rule_result.state)
+        run.advance_head(record, attempt.stored_rule_state)
+        if audits and attempt.audited:
+            audits.commit_attempt(attempt.audited.history)
         self._pacer.close_round()
         self._round_seconds.append(time.monotonic() - collector.opened_at)
         collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1], collector.sealed_at)
@@ -157,7 +163,7 @@ class Leader:
 
     def get_status(self) -> RunStatus:
         """Returns the state of the run and what it is waiting for."""
-        return create_status(
+        status = create_status(
             self.term,
             self.collector,
             is_finished=self._is_finished,
@@ -165,6 +171,11 @@ class Leader:
             membership_problem=self._replica_watch.membership_problem,
             hosts=self.roster_keeper.get_host_states(),
         )
+        if not (audits := self.collector.audits):
+            return status
+        if status.state == "collecting" and (reason := audits.find_pause_reason()):
+            status = msgspec.structs.replace(status, state="paused", reason=reason)
+        return msgspec.structs.replace(status, audits=audits.get_status())
 
     def _create_record(self, attempt: Attempt, reply: PrepareReply, membership: Membership) -> Record:
         run = self.term.run

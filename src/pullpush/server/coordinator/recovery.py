@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.outer import get_default_optimizer_kind
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
@@ -55,7 +55,8 @@ class RunState:
     slicing: Slicing
     first_commit: Commit
     head: Record
-    rule_state: Floats
+    rule_state: Bytes
+    """As the replicas store it; empty if there is none."""
     revocations: frozenset[Revocation]
     membership: Membership
     """That of the head. Release 0.1.0 stored none, so the first one stands in."""
@@ -72,7 +73,7 @@ class RunState:
         """That of the rounds that this leader commits."""
         return self.resumption.generation
 
-    def advance_head(self, record: Record, rule_state: Floats) -> None:
+    def advance_head(self, record: Record, rule_state: Bytes) -> None:
         """Makes `record` the head."""
         first = self.slicing.get_snapshot_round(record.round)
         self.recent_commits = [commit for commit in (*self.recent_commits, record.commit) if commit.round >= first]
@@ -189,15 +190,14 @@ def _check_newest_revision(config: Config, view: ReplicaView) -> None:
         )
 
 
-async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
+async def _read_rule_state(source: ReplicaSource, head: Record) -> Bytes:
     """Returns the rule's state after `head`, or an earlier one if no replica that may still return has that."""
 
-    async def fetch_state(attempt_id: AttemptId) -> Floats:
-        payload = await source.fetch(routes.FILTER.get_path(*attempt_id, 0))
-        return payload.view(np.float32)
+    async def fetch_state(attempt_id: AttemptId) -> Bytes:
+        return await source.fetch(routes.FILTER.get_path(*attempt_id, 0))
 
     if head.round == 0:
-        return EMPTY_RULE_STATE
+        return EMPTY_RULE_STATE.view(np.uint8)
     with contextlib.suppress(UnavailableError):
         return await fetch_state(head.commit.id)
     view = await source.read_view()
@@ -213,7 +213,7 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> Floats:
         _logger.warning("the filter continues from its state of round %d", max(offered).round)
         return await fetch_state(max(offered))
     _logger.warning("the filter starts with an empty state, since every copy is lost")
-    return EMPTY_RULE_STATE
+    return EMPTY_RULE_STATE.view(np.uint8)
 
 
 def _create_first_record(config: Config, membership: Membership, epoch: int, generation: int) -> Record:

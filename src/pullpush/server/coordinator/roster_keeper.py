@@ -11,6 +11,7 @@ from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Assignment, HostStates
 from pullpush.protocol.roster import Revocation, Roster, select_hosts
+from pullpush.server.coordinator.audits.dismissals import find_pause_reason
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.host_presence import (
     CHECK_SECONDS,
@@ -85,7 +86,7 @@ class RosterKeeper:
         hung = (connected if is_overdue else connected & fleet.missing) - state.contributions.keys()
         hung -= state.forked_workers
         absent = set(range(len(roster.hosts))) - run.revoked - connected
-        spares = {spare.host for spare in roster.spares} - run.revocations
+        spares = {spare.host for spare in roster.spares} - run.revocations - roster.convicted_hosts
         free_spares = {host for host in spares if is_host_waiting(roster, host)}
         waiting_spares = free_spares & self._presence.list_reporting_hosts(time.monotonic())
         absent_spares: dict[str, list[int]] = {
@@ -155,9 +156,13 @@ class RosterKeeper:
                 return membership
             current = roster_changes.get_roster(membership)
             vacant = {index for index in absent - connected if current.hosts[index] == roster.hosts[index]}
-            vacant |= current.find_revoked_indices(membership.revoked_workers)
+            revoked = current.find_revoked_indices(membership.revoked_workers)
+            audits, byzantine_count = self._collector.audits, term.config.byzantine_count
+            if find_pause_reason(current, byzantine_count):  # The convicts are probably honest, so keep the spares.
+                return membership
             waiting_hosts = self._presence.list_reporting_hosts(time.monotonic())
-            membership = roster_changes.plan_takeovers(membership, vacant, waiting_hosts)
+            membership = roster_changes.plan_takeovers(membership, vacant | revoked, waiting_hosts)
+            membership = audits.plan_replacements(membership, waiting_hosts) if audits else membership
             contributors = (connected & set(head.contributors)) - term.run.revoked
             return roster_changes.count_contributors(membership, contributors, term.config.algorithm)
 

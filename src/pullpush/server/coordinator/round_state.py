@@ -35,6 +35,8 @@ class Contribution:
     squared_norms: Doubles
     tensor_sketches: Floats
     delivered_at: float
+    slice_hashes: tuple[str, ...]
+    """The aggregators' `payload_hash`, by slice."""
 
 
 @dataclass(frozen=True)
@@ -234,6 +236,7 @@ class RoundState:
             tensor_sketches[tensors] += np.frombuffer(receipt.tensor_sketches, (np.float32, TENSOR_SKETCH_SIZE))
         locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
         delivered_at = previous.delivered_at if previous else now
+        slice_hashes = tuple(receipt.payload_hash for receipt in receipts)
         self.contributions[worker] = Contribution(
-            receipts[0].header, locations, sketch, squared_norms, tensor_sketches, delivered_at
+            receipts[0].header, locations, sketch, squared_norms, tensor_sketches, delivered_at, slice_hashes
         )

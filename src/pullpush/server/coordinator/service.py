@@ -21,6 +21,7 @@ from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.protocol.roster import Revocation
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.commit_log.interface import LEASE_SECONDS, DeposedError
+from pullpush.server.coordinator.audits.requests import serve_audits
 from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.failure import recover_failure
 from pullpush.server.coordinator.leader import Leader
@@ -36,6 +37,7 @@ from pullpush.server.coordinator.term import Term
 from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.transport.client import WORKER_HEADER
+from pullpush.transport.credentials import read_audit_secret
 from pullpush.transport.service import Call, Service
 
 CAMPAIGN_SECONDS = 0.2
@@ -51,6 +53,8 @@ class Coordinator(Service):
 
     def __init__(self, config: Config, name: str) -> None:
         super().__init__(config, name)
+        if config.algorithm.rule == "audited":
+            read_audit_secret(config)  # A standby must not find out at a failover that its copy is damaged.
         self._term: Term | None = None
         self._leader: Leader | None = None
         self._manifest: Manifest | None = None
@@ -75,6 +79,7 @@ class Coordinator(Service):
         self.add_message_route(routes.FINISHED, self._handle_finished)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.RETRY, self._handle_retry)
+        serve_audits(self, self._get_leader, self._confirm_leadership)
         serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
@@ -223,7 +228,7 @@ class Coordinator(Service):
 
     async def _handle_join(self, call: Call, known: AttemptId | None) -> JoinReply:
         await self._confirm_leadership()  # A worker exits at a refusal, so no outdated roster may give one.
-        self._authorize_worker(call)
+        worker = self._authorize_worker(call)
         leader = self._get_leader()
         if known:
             await self._check_ancestor(leader.term.run, known)
@@ -232,6 +237,7 @@ class Coordinator(Service):
             leader.term.run.first_commit,
             leader.term.run.recent_commits,
             leader.term.membership,
+            leader.collector.audits.list_environments(worker) if leader.collector.audits else (),
         )
 
     async def _check_ancestor(self, run: RunState, known: AttemptId) -> None:

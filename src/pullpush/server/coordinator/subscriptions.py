@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -36,7 +36,8 @@ class Subscriptions:
         self.connected = self._superseded.keys()
         """A live view of the subscribed workers."""
         self._class_votes = ClassVotes()
-        self._version = 0
+        self._outdated: dict[int, asyncio.Event] = {}
+        """By subscribed worker: set while it lacks the current announcement."""
         self._announced = Signal()
 
     async def run(self) -> None:
@@ -47,9 +48,10 @@ class Subscriptions:
             while sent_list == self._known_servers.server_list:
                 await self._known_servers.changed.wait()
 
-    def send_announcement(self) -> None:
-        """Sends the current announcement to every worker: nil without a leader."""
-        self._version += 1
+    def send_announcement(self, workers: Iterable[int] | None = None) -> None:
+        """Sends the current announcement to `workers`, or to all: nil without a leader."""
+        for worker in self._outdated.keys() if workers is None else self._outdated.keys() & workers:
+            self._outdated[worker].set()
         self._announced.notify()
 
     async def wait_for_final_round(self, timeout_seconds: float) -> bool:
@@ -80,17 +82,18 @@ class Subscriptions:
         superseded = self._superseded[worker] = asyncio.Future()
         self._class_votes.remove_list(worker)
         self._hosts[worker] = host
+        is_outdated = self._outdated[worker] = asyncio.Event()
         self._notify_leader()
         try:
             with contextlib.suppress(OSError):
                 await race(
                     self._receive_reports(worker, websocket),
-                    self._send_announcements(worker, host, websocket, call.budget),
+                    self._send_announcements(worker, host, websocket, call.budget, is_outdated),
                     asyncio.wait([superseded]),
                 )
         finally:
             if self._superseded.get(worker) is superseded:
-                del self._superseded[worker]
+                del self._superseded[worker], self._outdated[worker]
                 self._class_votes.remove_list(worker)
                 self._notify_leader()
         frame = superseded.result() if superseded.done() else _CloseFrame()
@@ -102,12 +105,12 @@ class Subscriptions:
             leader.collector.changed.notify()
 
     async def _send_announcements(
-        self, worker: int, host: str, websocket: web.WebSocketResponse, budget: Budget
+        self, worker: int, host: str, websocket: web.WebSocketResponse, budget: Budget, is_outdated: asyncio.Event
     ) -> object:
         granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
         sent_list = None
         while True:
-            version = self._version
+            is_outdated.clear()
             # The list comes first, so that no upload for this announcement goes to an aggregator's former address.
             if (server_list := self._known_servers.server_list) != sent_list:
                 sent_list = server_list
@@ -123,8 +126,7 @@ class Subscriptions:
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
             await websocket.send_bytes(msgspec.msgpack.encode(announcement))
-            while version == self._version:
-                await self._announced.wait()
+            await is_outdated.wait()
 
     async def _receive_reports(self, worker: int, websocket: web.WebSocketResponse) -> object:
         while (message := await websocket.receive()).type == WSMsgType.BINARY:

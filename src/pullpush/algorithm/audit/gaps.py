@@ -1,0 +1,24 @@
+"""Rounds that `weigh_round` does not see: calibrations, and those of which the stored state knows nothing."""
+
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.audit.state import AuditState, copy_table
+from pullpush.algorithm.kernels import Indices
+
+
+def skip_round(state: AuditState, round_number: int, workers: Indices, is_reset: Mask, worker_count: int) -> AuditState:
+    """Returns the state after a calibration round with these sealed `workers`. No audit includes or spans it."""
+    if round_number > state.round_number + 1:  # The next `weigh_round` must still see the earlier gap.
+        return state
+    histories, standings = copy_table(state.histories, worker_count), copy_table(state.standings, worker_count)
+    histories.last_rounds[workers] = 0
+    standings.has_valid_state[workers[is_reset]] = False  # Only `weigh_round` applies a reset to the histories.
+    state = replace(state, round_number=round_number, histories=histories, standings=standings)
+    return replace(state, newest_evidence=None, revealable_evidence=None)
+
+
+def open_gap(state: AuditState, head_round: int) -> AuditState:
+    """Returns a state that names no past round, and that treats the rounds up to `head_round` as unseen."""
+    state = replace(state, newest_evidence=None, revealable_evidence=None, pins={}, running_audits={})
+    return replace(state, round_number=min(state.round_number, head_round - 1))

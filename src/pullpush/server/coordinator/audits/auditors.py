@@ -1,0 +1,174 @@
+"""Which auditors are live, and which audit each runs: a pure state machine that takes the time as an argument."""
+
+import math
+import secrets
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.inputs import Mask
+from pullpush.config import AuditorSpec
+from pullpush.protocol.audit import AuditorPoll, ReplayEnvironment, StateRequest, compute_environment_hash
+from pullpush.protocol.audit_task import AuditTask
+from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.server.coordinator.audits.weighing import get_claim
+
+ABSENCE_SECONDS = 10.0
+"""An auditor that has not polled for this long is absent, and its audits are lost."""
+_START_SECONDS = 30.0
+"""How long a new leader waits for all auditors of a shard, before it names only some of their environments."""
+
+
+@dataclass
+class _Auditor:
+    incarnation: str
+    environment: ReplayEnvironment
+    environment_hash: str
+    polled_at: float
+    reached_at: float = -math.inf
+    """When the newest audit was assigned for which it received a state."""
+    missed_at: float = -math.inf
+    """When it last reported a missing state."""
+
+
+@dataclass(frozen=True)
+class AssignedAudit:
+    """One of the rule's running audits, as given to an auditor. `task.audit_id` is unique across leaders."""
+
+    rule_id: int
+    """The key in `AuditState.running_audits`."""
+    task: AuditTask
+    auditor: AuditorSpec
+    assigned_at: float
+    is_retry: bool
+
+    @property
+    def state_request(self) -> StateRequest | None:
+        """Of the first round, unless that is a reset. The replay derives the later states."""
+        first, auditor = self.task.contributions[0], self.auditor
+        if get_claim(first).is_reset:
+            return None
+        return StateRequest(
+            audit_id=self.task.audit_id,
+            round=first.header.round,
+            auditor=auditor.name,
+            host=auditor.host,
+            port=auditor.port,
+        )
+
+
+class AuditorPool:
+    """A missing state counts only at a retry, by an auditor that another worker has reached since the first miss.
+
+    An auditor that workers cannot reach would otherwise retire the whole fleet.
+    """
+
+    def __init__(self, now: float) -> None:
+        self._started_at = now
+        self.specs: dict[str, AuditorSpec] = {}
+        self.assigned: dict[int, AssignedAudit] = {}
+        """By `task.audit_id`."""
+        self.deferred: dict[int, tuple[AssignedAudit, float]] = {}
+        """By worker: an audit that awaits its retry, and when its state was reported missing."""
+        self._auditors: dict[str, _Auditor] = {}
+        self._sites = self._environment_hashes = np.array([], np.str_)
+
+    def set_fleet(self, specs: Iterable[AuditorSpec], worker_sites: Sequence[str], history: AuditHistory) -> None:
+        """Takes the committed auditors, and each worker's site and newest claim."""
+        self.specs = {spec.name: spec for spec in specs}
+        self._auditors = {name: auditor for name, auditor in self._auditors.items() if name in self.specs}
+        self._sites = np.array(worker_sites)
+        entries = map(history.ledger.contributions.get, range(len(worker_sites)))
+        self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
+
+    def add_poll(self, name: str, poll: AuditorPoll, now: float) -> list[AssignedAudit]:
+        """Notes a heartbeat. Removes and returns the audits that the auditor no longer runs."""
+        auditor = self._auditors.get(name)
+        if auditor is None or auditor.incarnation != poll.incarnation:
+            environment_hash = compute_environment_hash(poll.environment)
+            auditor = self._auditors[name] = _Auditor(poll.incarnation, poll.environment, environment_hash, now)
+        auditor.polled_at = now
+        own_ids = {audit_id for audit_id, audit in self.assigned.items() if audit.auditor.name == name}
+        return [self.assigned.pop(audit_id) for audit_id in own_ids.difference(poll.running_audit_ids)]
+
+    def remove_orphans(self, now: float) -> list[AssignedAudit]:
+        """Removes and returns the audits whose auditor is absent, or has been moved or removed."""
+        live_specs = {self.specs[name] for name in self.list_live(now)}
+        orphan_ids = [audit_id for audit_id, audit in self.assigned.items() if audit.auditor not in live_specs]
+        return [self.assigned.pop(audit_id) for audit_id in orphan_ids]
+
+    def remove_void_audits(self, rule_ids: Collection[int]) -> None:
+        """Keeps only the audits that the rule still runs."""
+        self.assigned = {key: audit for key, audit in self.assigned.items() if audit.rule_id in rule_ids}
+        self.deferred = {worker: entry for worker, entry in self.deferred.items() if entry[0].rule_id in rule_ids}
+
+    def add_audit(self, name: str, rule_id: int, task: AuditTask, now: float, *, is_retry: bool) -> AuditTask:
+        """Gives `task` to the auditor `name`, and returns it with a new id."""
+        task = replace(task, audit_id=secrets.randbits(62))
+        self.assigned[task.audit_id] = AssignedAudit(rule_id, task, self.specs[name], now, is_retry)
+        return task
+
+    def add_transfer(self, audit: AssignedAudit, now: float, *, is_state_missing: bool) -> None:
+        """Notes whether the auditor of a finished audit has received its state."""
+        if (auditor := self._auditors.get(audit.auditor.name)) and audit.state_request:
+            if is_state_missing:
+                auditor.missed_at = now
+            else:
+                auditor.reached_at = max(auditor.reached_at, audit.assigned_at)
+
+    def pop_retry(self, name: str, is_readable: Mask) -> AssignedAudit | None:
+        """Removes and returns a deferred audit that the auditor `name` can decide."""
+        for worker, (audit, missed_at) in self.deferred.items():
+            if is_readable[worker] and self._auditors[name].reached_at > missed_at:
+                del self.deferred[worker]
+                return audit
+        return None
+
+    def is_reachable(self, name: str) -> bool:
+        """Returns False from a missing state until that auditor has received one for a later audit."""
+        return self._auditors[name].missed_at <= self._auditors[name].reached_at
+
+    def list_live(self, now: float) -> list[str]:
+        """Returns the names of the auditors that poll."""
+        return sorted(name for name, auditor in self._auditors.items() if now < auditor.polled_at + ABSENCE_SECONDS)
+
+    def find_readable(self, name: str) -> Mask:
+        """Returns by worker whether the auditor `name` has its shard, and the environment of its newest claim."""
+        hashes = self._environment_hashes
+        is_readable: Mask = self._find_shards(name) & (
+            (hashes == self._auditors[name].environment_hash) | (hashes == "")
+        )
+        return is_readable
+
+    def find_audited(self, now: float) -> Mask:
+        """Returns by worker whether a live and reachable auditor can replay its rounds."""
+        is_audited = np.zeros(len(self._sites), np.bool_)
+        for name in filter(self.is_reachable, self.list_live(now)):
+            is_audited |= self.find_readable(name)
+        return is_audited
+
+    def has_other_auditor(self, name: str, worker: int, now: float) -> bool:
+        """Returns whether an auditor other than `name` can replay `worker`, or may be about to poll a new leader."""
+        if now < self._started_at + ABSENCE_SECONDS and len(self._auditors) < len(self.specs):
+            return True
+        return any(other != name and self.find_readable(other)[worker] for other in self.list_live(now))
+
+    def find_site_environments(self, site: str, now: float) -> dict[str, ReplayEnvironment]:
+        """Returns by hash the environments of the auditors of `site`, or nothing while they cannot judge a worker's.
+
+        That is so until they have polled, and if no worker with a contribution has any of these environments.
+        """
+        names = [name for name, spec in self.specs.items() if spec.site in (None, site)]
+        auditors = [self._auditors[name] for name in names if name in self._auditors]
+        if len(auditors) < len(names) and now < self._started_at + _START_SECONDS:
+            return {}
+        environments = {auditor.environment_hash: auditor.environment for auditor in auditors}
+        claimed_hashes = set(self._environment_hashes.tolist()) - {""}
+        return {} if claimed_hashes and claimed_hashes.isdisjoint(environments) else environments
+
+    def _find_shards(self, name: str) -> Mask:
+        site = self.specs[name].site
+        is_in_site: Mask = self._sites == site if site else np.ones(len(self._sites), np.bool_)
+        return is_in_site

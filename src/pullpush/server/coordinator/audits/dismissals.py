@@ -1,0 +1,107 @@
+"""The rule's decisions that change the roster, as pure functions and a state machine that takes the time."""
+
+from collections.abc import Iterable, Set
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements
+from pullpush.algorithm.audit.state import AuditState, Status
+from pullpush.errors import RefusedError
+from pullpush.protocol import roster_changes
+from pullpush.protocol.audit import AuditEvent
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.roster import Dismissal, Roster
+from pullpush.server.coordinator.audits.weighing import POLICY
+
+_IRREGULARITIES = ReplacementReason.RESETS, ReplacementReason.ABSENT, ReplacementReason.FEW_STEPS
+
+
+def find_pause_reason(roster: Roster, byzantine_count: int) -> str | None:
+    """Returns why the run must pause until the operator pardons workers, or None."""
+    workers = roster.list_convicted_workers()
+    if len(workers) <= (limit := max(byzantine_count, 1)):
+        return None
+    return (
+        f"workers {workers} were convicted, which is more than max(f, 1) = {limit}, so the script or an auditor "
+        "probably does not replay exactly; correct that, and use `pullpush pardon`"
+    )
+
+
+def add_dismissals(membership: Membership, dismissals: Iterable[Dismissal]) -> Membership:
+    """Returns `membership` with those of `dismissals` that it lacks."""
+    roster = roster_changes.get_roster(membership)
+    added = (dismissal for dismissal in dismissals if dismissal not in roster.dismissals)
+    return replace(membership, roster=replace(roster, dismissals=(*roster.dismissals, *added)))
+
+
+def plan_replacements(membership: Membership, dismissals: Iterable[Dismissal], waiting_hosts: Set[str]) -> Membership:
+    """Commits each of `dismissals` for whose index a spare is waiting. The other hosts keep their indices."""
+    for dismissal in dismissals:
+        roster = roster_changes.get_roster(membership)
+        if roster.hosts[dismissal.worker] == dismissal.host:
+            spare_hosts = waiting_hosts & {spare.host for spare in roster.spares}
+            changed = roster_changes.plan_takeovers(membership, [dismissal.worker], spare_hosts)
+            membership = membership if changed == membership else add_dismissals(changed, [dismissal])
+    return membership
+
+
+def plan_pardon(membership: Membership, workers: Set[int], state: AuditState) -> Membership:
+    """Withdraws every dismissal of `workers`, and the retirement of one that no spare has replaced."""
+    roster = roster_changes.get_roster(membership)
+    roster_changes.resolve_hosts(roster, workers)
+    retired = workers & set(np.flatnonzero(state.standings.statuses == Status.RETIRED).tolist())
+    dismissed = {dismissal.worker for dismissal in roster.dismissals if not dismissal.is_pardoned}
+    if others := sorted(workers - retired - dismissed):
+        raise RefusedError("not-convicted", f"workers {others} are neither convicted nor retired")
+    reason = ReplacementReason.MISSING_STATES.value
+    retirements = (Dismissal(worker=worker, host=roster.hosts[worker], reason=reason) for worker in sorted(retired))
+    dismissals = (
+        replace(dismissal, is_pardoned=True) if dismissal.worker in workers else dismissal
+        for dismissal in (*roster.dismissals, *retirements)
+    )
+    return replace(membership, roster=replace(roster, dismissals=tuple(dismissals)))
+
+
+def list_roster_events(previous: Roster, roster: Roster) -> list[AuditEvent]:
+    """Returns the convictions, replacements and pardons that `roster` has and the earlier `previous` lacks."""
+    events = []
+    for position, entry in enumerate(roster.dismissals):
+        earlier = previous.dismissals[position] if position < len(previous.dismissals) else None
+        event = AuditEvent(worker=entry.worker, host=entry.host, verdict="pardoned")
+        if earlier is None and entry.is_conviction:
+            rounds, auditor, detail = entry.rounds, entry.auditor, entry.detail
+            events.append(replace(event, verdict="convicted", rounds=rounds, auditor=auditor, detail=detail))
+        elif earlier is None and not entry.is_pardoned:
+            events.append(replace(event, verdict="replaced", detail=entry.reason))
+        if entry.is_pardoned and not (earlier and earlier.is_pardoned):
+            events.append(event)
+    return events
+
+
+class ReplacementQueue:
+    """The hosts that spares should replace. An irregularity must first last for `Roster.takeover_seconds`.
+
+    The rule counts rounds, and with short rounds one restart of an honest worker would exceed its limits.
+    """
+
+    def __init__(self) -> None:
+        self._listed_at: dict[Dismissal, float] = {}
+
+    def update_entries(self, state: AuditState, roster: Roster, shard_sizes: list[float], now: float) -> None:
+        """Takes the rule's current list. `state` must reflect `roster`."""
+        replacements = list_replacements(state, np.array(shard_sizes), POLICY) if len(state.standings.statuses) else []
+        entries = (
+            Dismissal(worker=worker, host=roster.hosts[worker], reason=reason.value)
+            for worker, reason in replacements
+            if reason != ReplacementReason.CONVICTED
+        )
+        self._listed_at = {entry: self._listed_at.get(entry, now) for entry in entries}
+
+    def list_due(self, takeover_seconds: float, now: float) -> list[Dismissal]:
+        """Returns the entries in the order in which they get spares."""
+        return [
+            entry
+            for entry, listed_at in self._listed_at.items()
+            if entry.reason not in _IRREGULARITIES or now >= listed_at + takeover_seconds
+        ]

@@ -1,0 +1,111 @@
+"""What a leader knows about past rounds and audits. The replicas store it in place of another rule's state."""
+
+import logging
+from collections import Counter
+from collections.abc import Mapping
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.gaps import open_gap
+from pullpush.algorithm.audit.picks import list_retained_rounds
+from pullpush.algorithm.audit.spares import replace_worker
+from pullpush.algorithm.audit.state import AuditState, create_state, decode_state, encode_state
+from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.rules.audited import AuditedRule
+from pullpush.protocol.audit_task import AuditedContribution
+from pullpush.protocol.roster import Roster
+
+_RECENT_CONTRIBUTION_COUNT = 3
+"""The newest one, the revealable one, and the one that produced the latter's state."""
+
+_logger = logging.getLogger(__name__)
+
+
+class Ledger(Struct, frozen=True, kw_only=True):
+    """The facts that the rule's state lacks."""
+
+    contributions: dict[int, tuple[AuditedContribution, ...]] = {}
+    """By worker, oldest first: every one that an audit can still name, and always the newest."""
+    tenures: dict[int, tuple[int, int]] = {}
+    """The result of `_count_tenures` for the roster that the history reflects."""
+    accusers: dict[int, str] = {}
+    """By worker: the auditor that last reported a mismatch."""
+    verdict_counts: dict[str, int] = {}
+
+
+class _StoredHistory(Struct, frozen=True):
+    rule_version: int
+    generation: int
+    round: int
+    ledger: Ledger
+    state: msgspec.Raw
+
+
+class AuditHistory(Struct, frozen=True):
+    """Immutable, so that a thread can weigh a round from it. No worker may read it: it has unrevealed picks."""
+
+    state: AuditState
+    ledger: Ledger = Ledger()
+
+    def encode(self, generation: int, round_number: int) -> bytes:
+        """Returns the bytes to store with the commit of `round_number`."""
+        state = msgspec.Raw(encode_state(self.state))
+        return msgspec.msgpack.encode(_StoredHistory(AuditedRule.version, generation, round_number, self.ledger, state))
+
+    def get_contribution(self, worker: int, round_number: int) -> AuditedContribution:
+        """Returns a contribution that a pin or a running audit names."""
+        return next(entry for entry in self.ledger.contributions[worker] if entry.header.round == round_number)
+
+    def add_contributions(self, added: Mapping[int, AuditedContribution]) -> "AuditHistory":
+        """Returns the history with a round's sealed set, and without the contributions that no audit can name."""
+        retained_rounds = list_retained_rounds(self.state)
+        contributions = dict(self.ledger.contributions)
+        for worker, contribution in added.items():
+            entries = [*contributions.get(worker, ()), contribution]
+            header = contribution.header
+            if len(entries) > 1 and header.replay and not header.replay.is_reset:
+                entries[-2] = replace(entries[-2], next_state_hash=header.replay.state_hash, next_round=header.round)
+            older = entries[:-_RECENT_CONTRIBUTION_COUNT]
+            retained = (entry for entry in older if entry.header.round in retained_rounds.get(worker, ()))
+            contributions[worker] = (*retained, *entries[-_RECENT_CONTRIBUTION_COUNT:])
+        return AuditHistory(self.state, replace(self.ledger, contributions=contributions))
+
+    def follow_roster(self, roster: Roster) -> "AuditHistory":
+        """Returns the history without the past of each index that has had a handover or a pardon since."""
+        previous, tenures = self.ledger.tenures, _count_tenures(roster)
+        if tenures == previous:
+            return self
+        changed = {worker for worker, _ in tenures.items() ^ previous.items()}
+        state = self.state
+        for worker in changed:
+            state = replace_worker(state, worker)
+        contributions = {key: entries for key, entries in self.ledger.contributions.items() if key not in changed}
+        return AuditHistory(state, replace(self.ledger, contributions=contributions, tenures=tenures))
+
+
+def _count_tenures(roster: Roster) -> dict[int, tuple[int, int]]:
+    """Returns by index the number of its handovers, and of its host's pardons, unless both are 0."""
+    handover_counts = Counter(handover.worker for handover in roster.handovers)
+    pardoned_hosts = (dismissal.host for dismissal in roster.dismissals if dismissal.is_pardoned)
+    pardon_counts = Counter(index for host in pardoned_hosts for index in roster.host_indices.get(host, ()))
+    return {index: (handover_counts[index], pardon_counts[index]) for index in handover_counts + pardon_counts}
+
+
+def load_history(payload: Bytes, generation: int, head_round: int, tensor_count: int) -> AuditHistory:
+    """Returns the history to continue from. `payload` is that of the head or of an earlier round, or is empty.
+
+    Only the head's own history can name rounds, since workers have been told to keep only the states that it names.
+    """
+    history = AuditHistory(create_state(0, tensor_count))
+    if len(payload):
+        stored = msgspec.msgpack.decode(payload.data, type=_StoredHistory)
+        if stored.rule_version == AuditedRule.version:
+            history = AuditHistory(decode_state(bytes(stored.state)), stored.ledger)
+            if (stored.generation, stored.round) == (generation, head_round):
+                return history
+    if head_round == 0:
+        return AuditHistory(create_state(0, tensor_count))
+    _logger.warning("no round up to %d will be audited, since the history of its audits is not available", head_round)
+    return AuditHistory(open_gap(history.state, head_round), replace(history.ledger, contributions={}))

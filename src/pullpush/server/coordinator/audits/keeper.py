@@ -1,0 +1,274 @@
+"""The audits of one term of leadership, as the rounds, the roster and the requests see them."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping, Set
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.audit.picks import list_retained_rounds
+from pullpush.algorithm.audit.state import Status
+from pullpush.algorithm.audit.verdicts import list_unaudited_workers
+from pullpush.concurrency import Signal
+from pullpush.errors import RefusedError
+from pullpush.protocol.audit import AuditEvent, AuditOrder, AuditorPoll, AuditReport, AuditStatus, ReplayEnvironment
+from pullpush.protocol.audit_task import AuditTask
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.roster import CONVICTION_REASON, Dismissal, Roster
+from pullpush.protocol.roster_changes import get_roster
+from pullpush.server.coordinator.audits import dismissals
+from pullpush.server.coordinator.audits.dispatcher import AuditDispatcher
+from pullpush.server.coordinator.audits.history import AuditHistory, load_history
+from pullpush.server.coordinator.audits.orders import create_orders
+from pullpush.server.coordinator.audits.weighing import SealedAudits, get_claim, select_weightless
+from pullpush.server.coordinator.round_state import Contribution
+from pullpush.server.coordinator.term import Term
+from pullpush.transport.credentials import read_audit_secret
+
+POLL_HOLD_SECONDS = 1.0
+"""How long the poll of an idle auditor waits for a task."""
+_CHECK_SECONDS = 1.0
+_NO_ORDER = AuditOrder()
+
+_logger = logging.getLogger(__name__)
+
+
+class AuditKeeper:
+    """From `seal_round` until that attempt ends, no audit starts and no result applies.
+
+    `on_change` is called with the workers whose orders have changed, and whenever a seal may have become possible.
+    """
+
+    def __init__(self, term: Term, on_change: Callable[[Set[int]], None]) -> None:
+        run = term.run
+        self._term = term
+        self._on_change = on_change
+        self._secret = read_audit_secret(term.config)
+        tensor_count = int(run.slicing.layout.block_tensors[-1]) + 1
+        history = load_history(run.rule_state, run.generation, run.head.round, tensor_count)
+        self._stored_rounds = list_retained_rounds(history.state)
+        self._dispatcher = AuditDispatcher(history, self._secret, time.monotonic())
+        self._is_sealed = False
+        self._events: list[AuditEvent] = []
+        """The verdicts for the next record, except the convictions, which it takes from its membership."""
+        self._convictions: list[Dismissal] = []
+        """Those that the membership lacks so far."""
+        self._replacements = dismissals.ReplacementQueue()
+        self._orders: dict[int, AuditOrder] = {}
+        self._changed = Signal()
+        self._follow_membership(is_announced=False)
+        term.membership_callbacks.append(self._follow_membership)
+
+    @property
+    def _roster(self) -> Roster:
+        return get_roster(self._term.membership)
+
+    async def run(self) -> None:
+        """Releases the audits of absent auditors, and commits each conviction. Never returns."""
+        while True:
+            self._apply_results()
+            if self._convictions:
+                await self._term.change_membership(lambda old: dismissals.add_dismissals(old, self._convictions))
+            await self._changed.wait_until(lambda: self._convictions, _CHECK_SECONDS)
+
+    # The rounds
+
+    def find_pause_reason(self) -> str | None:
+        """Returns why the run waits for a pardon."""
+        return dismissals.find_pause_reason(self._roster, self._term.config.byzantine_count)
+
+    def find_seal_obstacle(self, contributions: Mapping[int, Contribution]) -> str | None:
+        """Returns why the audits do not let `contributions` be sealed now."""
+        if self._convictions:
+            return f"committing the conviction of worker {self._convictions[0].worker}"
+        quorum = self._term.config.quorum
+        if (reason := self.find_pause_reason()) or len(contributions) < quorum:
+            return reason
+        weightless = self._select_weightless(contributions)
+        if (count := len(contributions) - len(weightless)) < quorum:
+            return (
+                f"{count} of {quorum} contributions have weight; workers {sorted(weightless)} await a second replay, "
+                "have no auditor's environment, or are retired until a spare or `pullpush pardon` restores them"
+            )
+        return None
+
+    def seal_round(self, contributions: Mapping[int, Contribution]) -> SealedAudits:
+        """Returns the rule's inputs for an attempt."""
+        term, roster = self._term, self._roster
+        run, config = term.run, term.config
+        self._is_sealed = True
+        memberships = run.membership, term.membership
+        return SealedAudits(
+            history=self._dispatcher.history,
+            round_number=run.head.round + 1,
+            generation=run.generation,
+            settings=run.slicing.manifest.get_algorithm(config),
+            secret=self._secret,
+            contributions=dict(sorted(contributions.items())),
+            weightless=self._select_weightless(contributions),
+            shard_sizes=config.shard_sizes,
+            is_in_use=~np.isin(np.arange(config.worker_count), roster.drained_indices),
+            has_auditor=self._dispatcher.pool.find_audited(time.monotonic()) | ~self._find_admitted(),
+            has_other_shards=len({(other.file_ids, other.shard_sizes) for other in memberships}) > 1,
+            events=self._list_events(),
+        )
+
+    def abandon_attempt(self) -> None:
+        """Reopens the round, if it is sealed."""
+        if self._is_sealed:
+            self._is_sealed = False
+            self._follow_membership()
+
+    def commit_attempt(self, history: AuditHistory) -> None:
+        """Takes the history of the attempt that is now the head. The caller must announce the next round."""
+        self._dispatcher.history = history
+        self._stored_rounds = list_retained_rounds(history.state)
+        self._events = []
+        self._is_sealed = False
+        self._follow_membership(is_announced=False)
+
+    def get_order(self, worker: int) -> AuditOrder:
+        """Returns the order for a worker's announcement."""
+        return self._orders.get(worker, _NO_ORDER)
+
+    def list_environments(self, worker: int) -> tuple[ReplayEnvironment, ...]:
+        """Returns the environments of which `worker` must have one, or none if it is not to be checked."""
+        site = self._term.config.worker_sites[worker]
+        return tuple(self._dispatcher.pool.find_site_environments(site, time.monotonic()).values())
+
+    # The roster
+
+    def plan_replacements(self, membership: Membership, waiting_hosts: Set[str]) -> Membership:
+        """Gives waiting spares the indices that the rule lists."""
+        due = self._replacements.list_due(self._roster.takeover_seconds, time.monotonic())
+        return dismissals.plan_replacements(membership, due, waiting_hosts)
+
+    async def pardon_workers(self, workers: Set[int]) -> None:
+        """Returns once the pardon is committed. Raises RefusedError for a worker that needs none."""
+        await self._term.change_membership(
+            lambda membership: dismissals.plan_pardon(membership, workers, self._dispatcher.history.state)
+        )
+
+    # The auditors
+
+    async def wait_for_task(self, name: str, poll: AuditorPoll) -> AuditTask | None:
+        """Takes the heartbeat of the auditor `name`, and returns an audit if it has room for one."""
+        self._check_auditor(name)
+        self._dispatcher.add_poll(name, poll, time.monotonic())
+        self._apply_results()
+        deadline = time.monotonic() + POLL_HOLD_SECONDS
+        while poll.has_idle_slot and time.monotonic() < deadline:
+            if task := self._assign_task(name):
+                self._update_orders()
+                return task
+            await self._changed.wait(deadline - time.monotonic())
+        return None
+
+    def add_report(self, name: str, report: AuditReport) -> bool:
+        """Returns whether the audit was still running."""
+        self._check_auditor(name)
+        is_running = self._dispatcher.add_report(name, report, time.monotonic())
+        self._apply_results()
+        self._changed.notify()
+        return is_running
+
+    def get_status(self) -> AuditStatus:
+        """Returns the audits' part of `status`."""
+        pool, history = self._dispatcher.pool, self._dispatcher.history
+        standings = history.state.standings
+        live_names = pool.list_live(time.monotonic())
+        verdict_counts = Counter(history.ledger.verdict_counts) + Counter(
+            event.verdict for event in self._list_events()
+        )
+        is_suspended = (standings.statuses > Status.ACTIVE) & (standings.statuses < Status.CONVICTED)
+        return AuditStatus(
+            live_auditors=live_names,
+            absent_auditors=sorted(pool.specs.keys() - live_names),
+            running_audit_count=len(pool.assigned),
+            verdict_counts=dict(verdict_counts),
+            convicted_workers=self._roster.list_convicted_workers(),
+            suspended_workers=np.flatnonzero(is_suspended).tolist(),
+            unaudited_workers=list_unaudited_workers(history.state),
+            verified_rounds=standings.verified_rounds.tolist(),
+        )
+
+    def _check_auditor(self, name: str) -> None:
+        if all(spec.name != name for spec in self._roster.auditors):
+            raise RefusedError("unknown-auditor", f"the run has no auditor {name}; list it, and run `pullpush init`")
+
+    def _list_events(self) -> tuple[AuditEvent, ...]:
+        return *self._events, *dismissals.list_roster_events(get_roster(self._term.run.membership), self._roster)
+
+    def _find_admitted(self) -> Mask:
+        return ~np.isin(np.arange(self._term.config.worker_count), list(self._term.run.revoked))
+
+    def _select_weightless(self, contributions: Mapping[int, Contribution]) -> set[int]:
+        config, pool = self._term.config, self._dispatcher.pool
+        claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
+        environments = {site: pool.find_site_environments(site, time.monotonic()) for site in set(config.worker_sites)}
+        unverifiable = {
+            worker
+            for worker, claim in claims.items()
+            if (hashes := environments[config.worker_sites[worker]]) and claim.environment_hash not in hashes
+        }
+        if len(unverifiable) > config.byzantine_count:  # Some of them are honest, so an auditor's has changed.
+            unverifiable = set()
+        round_number = self._term.run.head.round + 1
+        return select_weightless(self._dispatcher.history.state, round_number, claims, unverifiable, config.quorum)
+
+    def _assign_task(self, name: str) -> AuditTask | None:
+        is_open = not (self._is_sealed or self._term.run.head.commit.is_final or self._term.has_ended)
+        now = time.monotonic()
+        if (
+            not is_open
+            or self._convictions
+            or self.find_pause_reason()
+            or name not in self._dispatcher.pool.list_live(now)
+        ):
+            return None
+        return self._dispatcher.assign_task(name, self._roster, self._find_admitted(), now)
+
+    def _follow_membership(self, *, is_announced: bool = True) -> None:
+        roster, dispatcher, config = self._roster, self._dispatcher, self._term.config
+        self._convictions = [conviction for conviction in self._convictions if conviction not in roster.dismissals]
+        if not self._is_sealed:
+            dispatcher.history = dispatcher.history.follow_roster(roster)
+            self._replacements.update_entries(dispatcher.history.state, roster, config.shard_sizes, time.monotonic())
+        dispatcher.pool.set_fleet(roster.auditors, config.worker_sites, dispatcher.history)
+        self._apply_results(is_announced=is_announced, has_changed=True)
+
+    def _apply_results(self, *, is_announced: bool = True, has_changed: bool = False) -> None:
+        if self._is_sealed:
+            return
+        if self._term.run.head.commit.is_final:  # No record could store a verdict, and the workers exit.
+            self._dispatcher.pool.remove_void_audits(())
+            self._orders = {}
+            return
+        previous = self._dispatcher.history
+        for event in self._dispatcher.apply_results(time.monotonic()):
+            if event.verdict != "passed":
+                _logger.warning(
+                    "worker %d on host %s: %s in rounds %s", event.worker, event.host, event.verdict, event.rounds
+                )
+            if event.verdict == "convicted":
+                conviction = Dismissal(worker=event.worker, host=event.host, reason=CONVICTION_REASON)
+                self._convictions.append(
+                    replace(conviction, rounds=event.rounds, auditor=event.auditor, detail=event.detail)
+                )
+            else:
+                self._events.append(event)
+        if has_changed or self._dispatcher.history is not previous:
+            self._update_orders(is_announced=is_announced)
+            self._changed.notify()
+
+    def _update_orders(self, *, is_announced: bool = True) -> None:
+        term, dispatcher, previous = self._term, self._dispatcher, self._orders
+        state, audits = dispatcher.history.state, dispatcher.pool.assigned.values()
+        self._orders = create_orders(
+            state, [self._stored_rounds], audits, term.run.head.round, term.config.worker_count
+        )
+        if is_announced:
+            self._on_change({worker for worker, _ in previous.items() ^ self._orders.items()})

@@ -1,0 +1,137 @@
+"""The audited rule's part of one attempt: which contributions get weight, how much, and the history after it."""
+
+from collections import Counter
+from collections.abc import Mapping, Set
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+
+from pullpush.algorithm.audit.gaps import skip_round
+from pullpush.algorithm.audit.inputs import AuditInputs, Mask
+from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.state import AuditState, Status, copy_table
+from pullpush.algorithm.audit.verdicts import list_unaudited_workers
+from pullpush.algorithm.audit.weights import weigh_round
+from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
+from pullpush.algorithm.settings import ResolvedSettings
+from pullpush.algorithm.shard_weights import MAX_GAIN_FACTOR, compute_gain_factors
+from pullpush.protocol.audit import AuditEvent, ReplayClaim
+from pullpush.protocol.audit_task import AuditedContribution
+from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.server.coordinator.round_state import Contribution
+
+POLICY = AuditPolicy()
+_GAIN_FACTOR_TOLERANCE = 1e-9
+"""A worker computes its factor from the fleet at its last join, which changes the last bits for equal shards."""
+
+
+def get_claim(contribution: Contribution | AuditedContribution) -> ReplayClaim:
+    """Returns the claim, without which aggregators accept no slice of an audited run."""
+    assert contribution.header.replay is not None
+    return contribution.header.replay
+
+
+def select_weightless(
+    state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim], unverifiable: Set[int], quorum: int
+) -> set[int]:
+    """Returns the workers in `claims` that get no weight. `unverifiable` ones never get any.
+
+    A suspension ends only through the audit of a later round, which needs commits. So as many suspended workers keep
+    their weight as the quorum needs. They are audited first, and a mismatch or a retirement ends this exemption.
+    """
+    standings = copy_table(state.standings, max(claims, default=0) + 1)
+    has_unseen_rounds = round_number > state.round_number + 1
+    weightless = {
+        worker for worker in claims if standings.statuses[worker] > Status.SUSPENDED or worker in unverifiable
+    }
+    invalid = {worker for worker, claim in claims.items() if not (claim.is_reset or standings.has_valid_state[worker])}
+    invalid = set() if has_unseen_rounds else invalid
+    suspended = (
+        invalid.union(worker for worker in claims if standings.statuses[worker] == Status.SUSPENDED) - weightless
+    )
+    exempt_count = max(quorum - (len(claims) - len(weightless) - len(suspended)), 0)
+    failure_counts = standings.missing_state_counts + standings.correction_failure_counts
+    ranking = sorted(suspended, key=lambda worker: (worker in invalid, failure_counts[worker], worker))
+    return weightless.union(ranking[exempt_count:])
+
+
+@dataclass(frozen=True)
+class AuditedWeights:
+    """The result of one attempt. `history` is valid once it has committed."""
+
+    result: RuleResult | None
+    """None in a calibration round."""
+    correction_factor: float
+    history: AuditHistory
+    stored_history: bytes
+    events: tuple[AuditEvent, ...]
+
+    @property
+    def unaudited_workers(self) -> tuple[int, ...]:
+        """Those that make the run degraded."""
+        return tuple(list_unaudited_workers(self.history.state))
+
+
+@dataclass(frozen=True, kw_only=True)
+class SealedAudits:
+    """Everything that the audited rule needs for one sealed set, as of the seal."""
+
+    history: AuditHistory
+    round_number: int
+    generation: int
+    settings: ResolvedSettings
+    secret: bytes
+    contributions: Mapping[int, Contribution]
+    """In ascending order of the workers."""
+    weightless: Set[int]
+    shard_sizes: list[float]
+    is_in_use: Mask
+    has_auditor: Mask
+    has_other_shards: bool
+    """Whether workers may have started this round with other shard sizes, and so with other gain factors."""
+    events: tuple[AuditEvent, ...]
+    """Those for this round's record."""
+
+    def weigh_round(self, sealed: RuleInputs, *, is_calibration: bool) -> AuditedWeights:
+        """Runs the rule, except in a calibration round. `sealed` has the rows of `contributions`."""
+        claims = [get_claim(contribution) for contribution in self.contributions.values()]
+        is_reset = np.array([claim.is_reset for claim in claims])
+        if is_calibration:
+            state = skip_round(self.history.state, self.round_number, sealed.workers, is_reset, sealed.worker_count)
+            return self._create_result(state, None, 1.0)
+        inputs = AuditInputs(
+            round_number=self.round_number,
+            sealed=sealed,
+            rate_sums=np.array([np.frombuffer(claim.rate_sums, "<f4") for claim in claims], np.float64),
+            is_reset=is_reset,
+            shard_sizes=np.array(self.shard_sizes),
+            is_in_use=self.is_in_use,
+            has_auditor=self.has_auditor,
+        )
+        is_weightless = np.isin(sealed.workers, list(self.weightless))
+        weighed = weigh_round(self.history.state, inputs, self.settings, POLICY, self.secret, is_weightless)
+        return self._create_result(weighed.state, weighed.result, weighed.correction_factor)
+
+    def _create_result(self, state: AuditState, result: RuleResult | None, correction_factor: float) -> AuditedWeights:
+        gain_factors = compute_gain_factors(self.settings, np.array(self.shard_sizes)).tolist()
+        added = {
+            worker: AuditedContribution(
+                header=contribution.header,
+                slice_hashes=contribution.slice_hashes,
+                gain_factor=self._select_gain_factor(get_claim(contribution).gain_factor, gain_factors[worker]),
+            )
+            for worker, contribution in self.contributions.items()
+        }
+        verdict_counts = Counter(self.history.ledger.verdict_counts) + Counter(event.verdict for event in self.events)
+        history = AuditHistory(state, replace(self.history.ledger, verdict_counts=dict(verdict_counts)))
+        history = history.add_contributions(added)
+        stored_history = history.encode(self.generation, self.round_number)
+        return AuditedWeights(result, correction_factor, history, stored_history, self.events)
+
+    def _select_gain_factor(self, claimed: float, expected: float) -> float:
+        """Returns the factor for the replay, which a false claim then fails."""
+        is_valid = (
+            claimed <= MAX_GAIN_FACTOR if self.has_other_shards else abs(claimed - expected) <= _GAIN_FACTOR_TOLERANCE
+        )
+        return claimed if is_valid else expected

@@ -1,0 +1,194 @@
+"""Real servers of an audited run, with mock workers and auditors."""
+
+import numpy as np
+import pytest
+
+from harness.mock_audits import ENVIRONMENT, start_mock_fleet, wait_until
+from pullpush.errors import RefusedError
+from pullpush.protocol import routes
+from pullpush.transport.credentials import Identity
+
+
+def list_verdicts(fleet, worker):
+    events = (event for record in fleet.client.get_records() for event in record.audit_events)
+    return [event.verdict for event in events if event.worker == worker and event.verdict != "passed"]
+
+
+def get_trust(record, worker):
+    return next(member.trust for member in record.sealed if member.worker == worker)
+
+
+def list_rounds(task):
+    return [contribution.header.round for contribution in task.contributions]
+
+
+def test_round_is_audited_once_the_next_has_committed_and_only_its_worker_hears_of_it(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        assert fleet.call(Identity("worker", "0"), routes.JOIN, None).auditor_environments == (ENVIRONMENT,)
+        fleet.run_rounds()
+        assert auditor.poll() is None
+        fleet.run_rounds(2)
+        task = auditor.take_task(2)
+        contribution = task.contributions[-1]
+        assert (task.host, contribution.header.round, contribution.next_round) == ("worker-2", 2, 3)
+        assert (contribution.slice_hashes, contribution.next_state_hash) == (
+            fleet.workers[2].slice_hashes[2],
+            "state-2-3",
+        )
+        (request,) = wait_until(lambda: fleet.workers[2].announcement.audit.requests)
+        assert (request.audit_id, request.round, request.auditor) == (task.audit_id, 2, "auditor-0")
+        assert 2 in fleet.workers[2].announcement.audit.retained_rounds
+        wait_until(lambda: not any(fleet.workers[index].announcement.audit.requests for index in (0, 1, 3, 4)))
+
+        fleet.run_rounds(6)  # Training does not wait for the audit.
+        with pytest.raises(RefusedError, match="mismatched_round 7 is not among"):
+            auditor.report(task, "mismatch", mismatched_round=7)
+        assert auditor.report(task)
+        assert not auditor.report(task)
+        assert (2, "passed", (2,)) in [(e.worker, e.verdict, e.rounds) for e in fleet.run_rounds().audit_events]
+        status = fleet.get_status().audits
+        assert (status.live_auditors, status.verified_rounds[2]) == (["auditor-0"], 2)
+
+
+def test_aggregator_refuses_an_invalid_claim(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        worker = fleet.workers[0]
+        for values, reason in (([1, 1], "wrong-size"), ([-1], "non-finite"), ([np.nan], "non-finite")):
+            worker.claim_changes = {"rate_sums": np.array(values, np.float32).tobytes()}
+            with pytest.raises(RefusedError) as refusal:
+                fleet.send_contributions([0])
+            assert refusal.value.reason == reason
+        worker.header_changes = {"replay": None}
+        with pytest.raises(RefusedError, match="needs a replay claim"):
+            fleet.send_contributions([0])
+
+
+def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_path):
+    with start_mock_fleet(tmp_path, auditor_count=2, spare_count=1) as fleet:
+        first, second = fleet.auditors
+        fleet.run_rounds(3)
+        second.poll(has_idle_slot=False)
+        first.report(first.take_task(1), "mismatch")
+        while task := first.poll():
+            assert task.worker != 1
+        record = fleet.run_rounds()
+        assert (get_trust(record, 1), record.contributors, record.commit.correction_factor) == (0, (0, 2, 3, 4), 0.3)
+
+        task = second.poll()
+        assert (task.worker, list_rounds(task)) == (1, [2])
+        second.report(task, "mismatch", detail="slice 0 differs")
+        wait_until(lambda: fleet.get_roster().convicted_hosts == {"worker-1"})
+        with pytest.raises(RefusedError, match="an audit convicted host worker-1"):
+            fleet.call(Identity("worker", "1"), routes.JOIN, None)
+        fleet.stop_worker(1)
+        record = fleet.run_rounds()
+        (event,) = record.audit_events
+        assert (event.verdict, event.host, event.auditor, event.detail) == (
+            "convicted", "worker-1", "auditor-1", "slice 0 differs",
+        )  # fmt: skip
+        assert (record.revoked, record.get_revocations()) == ((1,), frozenset())
+
+        wait_until(lambda: fleet.report_hosts().hosts.get(1) == "spare-0")
+        assert fleet.start_worker(1, "spare-0").announcement.audit.must_reset
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        fleet.run_rounds()
+        task = second.take_task(1)
+        assert (task.host, list_rounds(task)) == ("spare-0", [6])
+        assert fleet.get_status().audits.convicted_workers == [1]
+
+
+def test_too_many_convictions_pause_the_run_until_a_pardon_readmits_the_hosts(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.run_rounds(3)
+        fleet.convict(0)
+        fleet.run_rounds()
+        fleet.convict(1)
+        fleet.send_contributions()
+        assert fleet.auditors[0].poll() is None
+        status = fleet.get_status()
+        assert (status.state, status.head.round) == ("paused", 4)
+        assert "workers [0, 1] were convicted" in status.reason
+        assert fleet.report_hosts().is_waiting
+        with pytest.raises(RefusedError, match=r"workers \[2\] are neither convicted nor retired"):
+            fleet.pardon(1, 2)
+
+        fleet.pardon(0, 1)
+        fleet.wait_for_announcement(lambda announcement: announcement.head.round == 5)
+        fleet.restart_servers()
+        for index in (0, 1):
+            fleet.start_worker(index)
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        assert list_verdicts(fleet, 0) == list_verdicts(fleet, 1) == ["repeat", "convicted", "pardoned"]
+
+
+def test_conviction_that_leaves_no_quorum_pauses_the_run_until_a_spare_comes(tmp_path):
+    with start_mock_fleet(tmp_path, spare_count=1, quorum=5) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        auditor.report(auditor.take_task(4), "mismatch")
+        fleet.send_contributions()
+        wait_until(lambda: "4 of 5 contributions have weight; workers [4]" in fleet.get_status().reason)
+        auditor.report(auditor.take_task(4), "mismatch")
+        wait_until(lambda: fleet.get_status().state == "paused")
+        wait_until(lambda: fleet.report_hosts().hosts.get(4) == "spare-0")
+        fleet.start_worker(4, "spare-0")
+        fleet.send_contributions([4])
+        fleet.wait_for_announcement(lambda announcement: announcement.head.round == 4)
+        assert fleet.client.get_head().contributors == (0, 1, 2, 3, 4)
+
+
+def test_mismatch_and_its_evidence_survive_a_restart_of_all_servers(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        first_task = auditor.take_task(3)
+        auditor.report(first_task, "mismatch")
+        old_task = auditor.take_task(3)
+        fleet.run_rounds(8)
+        fleet.restart_servers()
+        assert fleet.workers[3].announcement.audit.retained_rounds == (2,)
+        assert not auditor.report(old_task, "mismatch")
+        assert get_trust(fleet.run_rounds(), 3) == 0
+        task = auditor.poll()
+        assert task.contributions == first_task.contributions[-1:]
+        auditor.report(task, "mismatch")
+        wait_until(lambda: fleet.get_roster().convicted_hosts == {"worker-3"})
+
+
+def test_conviction_outlives_a_lost_state_and_no_earlier_round_is_audited(tmp_path):
+    def delete_states():
+        paths = list(tmp_path.rglob("*.filter"))
+        assert paths
+        for path in paths:
+            path.unlink()
+
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.run_rounds(3)
+        fleet.convict(2)  # No record has it yet.
+        fleet.restart_servers(while_stopped=delete_states)
+        assert not fleet.workers[0].announcement.audit.must_reset
+        record = fleet.run_rounds()
+        assert (record.contributors, record.revoked) == ((0, 1, 3, 4), (2,))
+        assert list_verdicts(fleet, 2) == ["convicted"]
+        assert fleet.auditors[0].poll() is None
+        fleet.run_rounds()
+        assert list_rounds(fleet.auditors[0].poll()) == [4]
+
+
+def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_ends_the_audits(tmp_path):
+    with start_mock_fleet(tmp_path, worker_count=3, rounds=54) as fleet:
+        (auditor,) = fleet.auditors
+        auditor.incarnation, auditor.environment = "upgraded", {"device": "other"}
+        fleet.run_rounds()
+        assert auditor.poll() is None
+        assert fleet.run_rounds(49).unaudited_workers == ()
+        assert fleet.call(Identity("worker", "0"), routes.JOIN, None).auditor_environments == ()
+        record = fleet.run_rounds()
+        assert record.unaudited_workers == record.contributors == (0, 1, 2)
+
+        auditor.incarnation, auditor.environment = "restored", ENVIRONMENT
+        task = auditor.poll()
+        assert fleet.run_rounds(3).unaudited_workers == ()
+        assert not auditor.report(task, "missing_state")
+        assert auditor.poll() is None
