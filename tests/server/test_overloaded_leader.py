@@ -15,6 +15,7 @@ from pullpush.errors import UnavailableError
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.transport.client import Transport
 from pullpush.transport.credentials import Identity, create_tls_context
+from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.tls import TlsConnection
 
 # One join occupies the event loop for as long as the handshakes of a large fleet do on starved cores.
@@ -64,7 +65,9 @@ def test_worker_connects_although_every_handshake_outlasts_the_first_timeout(tmp
         spec = config.servers["coordinator-0"]
         context = create_tls_context(config, Identity(spec.role, spec.name), is_server=True)
         handler = web.Server(handle_request)
-        server = asyncio.get_running_loop().create_server(lambda: SlowHandshake(context, handler), spec.host, spec.port)
+        server = asyncio.get_running_loop().create_server(
+            lambda: SlowHandshake(context, handler, HandshakeQueue()), spec.host, spec.port
+        )
         async with await server, contextlib.AsyncExitStack() as stack:
             transport = Transport(config, Identity("worker", "0"))
             stack.push_async_callback(transport.close)

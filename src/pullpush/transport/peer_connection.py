@@ -13,6 +13,7 @@ from aiohttp import web
 from pullpush.concurrency import start_task
 from pullpush.transport.budget import Budget, Budgets, Resource, current_budget
 from pullpush.transport.credentials import HOST_URI_PREFIX, Identity
+from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.tls import TlsConnection
 
 MAX_CONNECTIONS_PER_WORKER = 96
@@ -78,9 +79,13 @@ class PeerConnection(TlsConnection):
     """`peer` is set by the handshake, and so is `budget` if the peer is a worker."""
 
     def __init__(
-        self, context: ssl.SSLContext, create_application: Callable[[], asyncio.Protocol], accounts: WorkerAccounts
+        self,
+        context: ssl.SSLContext,
+        create_application: Callable[[], asyncio.Protocol],
+        handshakes: HandshakeQueue,
+        accounts: WorkerAccounts,
     ) -> None:
-        super().__init__(context, create_application)
+        super().__init__(context, create_application, handshakes)
         self.peer: Identity
         self.budget: Budget | None = None
         self._accounts = accounts

@@ -33,6 +33,7 @@ from pullpush.transport.client import (
     Transport,
 )
 from pullpush.transport.credentials import Identity, create_tls_context
+from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.link_probe import measure_link_rate
 from pullpush.transport.peer_connection import PeerConnection, WorkerAccounts
 from pullpush.transport.sockets import create_listener, enable_dead_peer_detection
@@ -206,8 +207,11 @@ class Service(ABC):
             read_bufsize=WORKER_BUFFER_SIZE,
             auto_decompress=False,
         )
+        handshakes = HandshakeQueue()
         loop = asyncio.get_running_loop()
-        await loop.create_server(lambda: PeerConnection(context, handler, self.accounts), sock=listener, backlog=8192)
+        await loop.create_server(
+            lambda: PeerConnection(context, handler, handshakes, self.accounts), sock=listener, backlog=8192
+        )
         _logger.info("listening on %s:%d", *address)
         await race(self.run(), self.transport.follow_config(self.get_manifest))
 

@@ -9,6 +9,8 @@ import ssl
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
+from pullpush.transport.handshakes import HandshakeQueue, HandshakeStep
+
 HANDSHAKE_TIMEOUT_SECONDS = 60.0
 READ_SIZE = 64 * 1024
 _MAX_RECORD_SIZE = 16 * 1024
@@ -19,13 +21,19 @@ _read_buffer = memoryview(bytearray(READ_SIZE))  # Each read is consumed before 
 class TlsConnection(asyncio.BufferedProtocol, asyncio.Transport):
     """The protocol of a socket, and the transport of the application protocol that starts after the handshake."""
 
-    def __init__(self, context: ssl.SSLContext, create_application: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, create_application: Callable[[], asyncio.Protocol], handshakes: HandshakeQueue
+    ) -> None:
         super().__init__()
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._create_application = create_application
         self._application: asyncio.Protocol | None = None
+        self._handshakes = handshakes
+        self._has_started_handshake = False
+        self._deferred_data: list[bytes] | None = None
+        """What arrived while a step of the handshake is queued or running, which then owns `_tls` and its buffers."""
         self._pause_reasons: set[str] = set()
         self._read_size = READ_SIZE
 
@@ -43,8 +51,15 @@ class TlsConnection(asyncio.BufferedProtocol, asyncio.Transport):
         return _read_buffer[: self._read_size]
 
     def buffer_updated(self, byte_count: int) -> None:
+        if self._deferred_data is not None:
+            self._deferred_data.append(bytes(_read_buffer[:byte_count]))
+            self.pause_reading("handshake")
+            return
         self._incoming.write(_read_buffer[:byte_count])
-        self._process_incoming()
+        if self._application is None:
+            self._queue_handshake_step()
+        else:
+            self._process_incoming()
 
     def pause_writing(self) -> None:
         if self._application:
@@ -107,15 +122,40 @@ class TlsConnection(asyncio.BufferedProtocol, asyncio.Transport):
         assert self._application is not None
         self._application.data_received(b"".join(records))
 
-    def _process_incoming(self) -> None:
+    def _queue_handshake_step(self) -> None:
+        self._deferred_data = []
+        step = HandshakeStep(self._tls.do_handshake, self._finish_handshake_step, self.is_closing)
+        self._handshakes.add_step(step, is_first=not self._has_started_handshake)
+        self._has_started_handshake = True
+
+    def _finish_handshake_step(self, step: asyncio.Future[None]) -> None:
+        error = step.exception()
+        deferred_data = b"".join(self._deferred_data or [])
+        self._deferred_data = None
         if self.is_closing():
+            return
+        self._flush_outgoing()
+        self._incoming.write(deferred_data)
+        if error and not isinstance(error, ssl.SSLWantReadError):
+            self.close()
+            return
+        if not error:
+            try:
+                self._start_application()
+            except Exception:
+                self.abort()
+                raise
+            self._process_incoming()
+        elif deferred_data:
+            self._queue_handshake_step()
+        self.resume_reading("handshake")
+
+    def _process_incoming(self) -> None:
+        if self.is_closing() or self._application is None:
             return
         records = []
         has_ended = False
         try:
-            if self._application is None:
-                self._tls.do_handshake()
-                self._start_application()
             while not self._pause_reasons and not has_ended:
                 records.append(self._tls.read(_MAX_RECORD_SIZE))
                 has_ended = not records[-1]
