@@ -166,7 +166,7 @@ class HostileWorker:
         return replies
 
     async def call_server_path(self):
-        async with self._open_request(0, "/reduce") as (reader, _):
+        async with self._open_request(0, "/link") as (reader, _):
             return [await read_reply(reader)]
 
     async def report_divergence(self):

@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from pullpush.errors import UnavailableError
-from pullpush.protocol.messages import ReducePlan
+from pullpush.protocol.messages import ReducePlan, ReduceResult
 from pullpush.server.coordinator import exchange as exchange_module
 from pullpush.server.coordinator.exchange import Exchange
-from pullpush.transport.streams import iterate_chunks
 from tests.server.builders import create_config
 
 NAMES = ["aggregator-0", "aggregator-2"]
@@ -29,74 +27,61 @@ PLAN = ReducePlan(
 ORDERS = [(name, PLAN) for name in NAMES]
 
 
-class StubTransport:
-    """Connects to the last aggregator slowly, and replies once `may_reply` is set."""
-
-    def __init__(self):
-        self.config = create_config()
-        self.events = []
-        self.may_reply = asyncio.Event()
-
-    @contextlib.asynccontextmanager
-    async def request(self, name, path, body, idle_seconds):
-        async def read_reply():
-            await self.may_reply.wait()
-            return msgspec.msgpack.encode({})
-
-        await asyncio.sleep(0.05 * (name == NAMES[-1]))
-        async for chunk in iterate_chunks(body):
-            self.events.append((name, msgspec.msgpack.decode(chunk, type=ReducePlan)))
-        yield SimpleNamespace(read=read_reply)
+def create_exchange():
+    return Exchange(SimpleNamespace(config=create_config()))
 
 
-def test_on_sent_follows_the_last_order_and_precedes_the_replies():
-    transport = StubTransport()
+def run_exchange(exchange, results, on_error=pytest.fail, delay_seconds=0):
+    """Runs one whose aggregators send `results` after `on_sent` and the delay."""
+    callbacks = []
+
+    def send_plans(orders, on_result):
+        assert orders == ORDERS
+        callbacks.append(on_result)
 
     def on_sent():
-        transport.events.append("sent")
-        transport.may_reply.set()
+        for name, result in results:
+            asyncio.get_running_loop().call_later(delay_seconds, callbacks[0], name, result)
 
-    asyncio.run(asyncio.wait_for(Exchange(transport).run(ORDERS, on_sent, pytest.fail), 60))
-    assert transport.events == [*ORDERS, "sent"]
+    asyncio.run(exchange.run(ORDERS, send_plans, on_sent, on_error))
+
+
+RESULTS = [(name, ReduceResult("a")) for name in NAMES]
+
+
+def test_failed_aggregator_is_reported_without_waiting_for_the_others():
+    failed_names = []
+    with pytest.raises(UnavailableError, match="aggregator-2: no longer held"):
+        run_exchange(create_exchange(), [(NAMES[1], ReduceResult("a", error="no longer held"))], failed_names.append)
+    assert failed_names == NAMES[1:]
 
 
 def test_stalled_exchange_times_out_and_pins_the_owners(monkeypatch):
     monkeypatch.setattr(exchange_module, "EXCHANGE_SLACK_SECONDS", 0.05)
-    transport = StubTransport()
-    exchange = Exchange(transport)
-
-    async def run():
-        await exchange.run(ORDERS, transport.may_reply.set, pytest.fail)
-        assert not exchange.is_pinned
-        transport.may_reply.clear()
-        with pytest.raises(UnavailableError, match="the exchange between sites took over"):
-            await exchange.run(ORDERS, lambda: None, pytest.fail)
-
-    asyncio.run(run())
+    exchange = create_exchange()
+    run_exchange(exchange, [(NAMES[0], ReduceResult("earlier", error="it was abandoned")), *RESULTS])
+    assert not exchange.is_pinned
+    with pytest.raises(UnavailableError, match="the exchange between sites took over"):
+        run_exchange(exchange, [RESULTS[0], (NAMES[1], ReduceResult("earlier"))])
     exchange.record_failure(is_repeated=False)
     assert exchange.is_pinned
 
 
-def test_exchange_that_takes_longer_than_the_idle_timeout_completes_in_a_later_attempt(monkeypatch):
-    monkeypatch.setattr(exchange_module, "REDUCE_IDLE_SECONDS", 0.05)
-
-    class SlowTransport(StubTransport):
-        @contextlib.asynccontextmanager
-        async def request(self, name, path, body, idle_seconds):
-            if idle_seconds < 0.3:
-                await asyncio.sleep(idle_seconds)
-                raise UnavailableError(f"{name} is unreachable: Timeout on reading data from socket")
-            async with super().request(name, path, body, idle_seconds) as reply:
-                yield reply
-
-    transport = SlowTransport()
-    exchange = Exchange(transport)
+def test_exchange_that_takes_longer_than_the_long_timeout_completes_in_a_later_attempt(monkeypatch):
+    monkeypatch.setattr(exchange_module, "LONG_TIMEOUT_SECONDS", 0.05)
+    exchange = create_exchange()
     exchange.pin_owners()
+    for _ in range(4):
+        with contextlib.suppress(UnavailableError):
+            run_exchange(exchange, RESULTS, lambda name: None, delay_seconds=0.3)
+    run_exchange(exchange, RESULTS, delay_seconds=0.3)
 
-    async def run_attempts():
-        for _ in range(5):
-            with contextlib.suppress(UnavailableError):
-                return await exchange.run(ORDERS, transport.may_reply.set, lambda name: None)
 
-    asyncio.run(run_attempts())
-    assert transport.events == ORDERS
+def test_site_owns_slices_until_it_is_late_in_most_recent_exchanges():
+    exchange = create_exchange()
+    late = ReduceResult("a", {"aggregator-2": 0.1, "aggregator-4": 0.1, "aggregator-6": 5.0})
+    slow_sites = []
+    for result in (late, RESULTS[0][1], late, RESULTS[0][1]):
+        run_exchange(exchange, [(NAMES[0], result), RESULTS[1]])
+        slow_sites.append(exchange.slow_sites)
+    assert slow_sites == [set(), set(), {"d"}, set()]

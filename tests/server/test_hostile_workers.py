@@ -112,7 +112,7 @@ def test_invalid_contribution_is_refused_with_its_reason(idle_run, changes, reas
 @pytest.mark.parametrize(
     ("server", "paths"),
     [
-        (AGGREGATOR, ["link", "reduce", "exchange/1/a/0", "probe", "unknown"]),
+        (AGGREGATOR, ["link", "residual/1/a/0", "exchange/1/a/0", "probe", "unknown"]),
         ("replica-0", ["status", "records", "commit", "prepare", "initialize", "filter/1/a/0", "snapshot/0/a/0"]),
         ("coordinator-0", ["status", "revoke"]),
     ],

@@ -168,23 +168,6 @@ class Refusal(Struct, frozen=True, array_like=True):
     reason: str
 
 
-class AggregatorReport(Struct, frozen=True):
-    """Aggregator to leader. An empty one is a heartbeat."""
-
-    incarnation: str
-    receipts: list[Receipt] = []
-    refusals: list[Refusal] = []
-
-
-class AggregatorOrder(Struct, frozen=True):
-    """Leader to aggregator. The first one on a connection has the manifest. The membership is sent when it changes."""
-
-    announcement: Announcement
-    manifest: Manifest | None = None
-    membership: Membership | None = None
-    discarded_tokens: list[int] = []
-
-
 class ReducePlan(Struct, frozen=True, kw_only=True):
     """Leader to aggregator: its part in one slice of one attempt."""
 
@@ -202,6 +185,34 @@ class ReducePlan(Struct, frozen=True, kw_only=True):
     """float32 [token, tensor of the slice]; empty for a channel."""
     statistics: StatisticsPlan | None = None
     """Present for a channel, if the model has BatchNorm layers."""
+
+
+class ReduceResult(Struct, frozen=True, array_like=True):
+    """Aggregator to leader: it has the aggregate of one `ReducePlan`, or `error` says why not."""
+
+    attempt: str
+    arrival_seconds: dict[str, float] = {}
+    """On the owner of a slice of the parameters: how long each source's site sum took to arrive."""
+    error: str = ""
+
+
+class AggregatorReport(Struct, frozen=True):
+    """Aggregator to leader. An empty one is a heartbeat."""
+
+    incarnation: str
+    receipts: list[Receipt] = []
+    refusals: list[Refusal] = []
+    results: list[ReduceResult] = []
+
+
+class AggregatorOrder(Struct, frozen=True):
+    """Leader to aggregator. The first one on a connection has the manifest. The membership is sent when it changes."""
+
+    announcement: Announcement
+    manifest: Manifest | None = None
+    membership: Membership | None = None
+    discarded_tokens: list[int] = []
+    plans: list[ReducePlan] = []
 
 
 class PrepareRequest(Struct, frozen=True, kw_only=True):

@@ -19,7 +19,6 @@ from pullpush.protocol.messages import (
     MembershipChange,
     PrepareReply,
     PrepareRequest,
-    ReducePlan,
     ReplicaStatus,
     RunFailure,
     RunStatus,
@@ -109,7 +108,6 @@ STORE_STATE = Route("store-state", _WORKER)
 
 # Aggregators. The arguments of a blob's path are its round, its attempt and its index.
 LINK = Route("link", _COORDINATOR)
-REDUCE = MessageRoute[ReducePlan | list[ReducePlan], dict[str, float]]("reduce", _COORDINATOR)
 EXCHANGE = Route("exchange", _AGGREGATOR)
 RESIDUAL = Route("residual", _AGGREGATOR)
 CONTRIBUTE = Route("contribute", _WORKER)

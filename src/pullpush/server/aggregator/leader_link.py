@@ -11,6 +11,7 @@ from pullpush.protocol.messages import (
     AggregatorReport,
     Announcement,
     Receipt,
+    ReduceResult,
     Refusal,
 )
 from pullpush.protocol.records import Manifest
@@ -29,6 +30,7 @@ class LeaderLink:
         self.membership: Membership | None = None
         self._receipts = held_receipts
         self._refusals: set[Refusal] = set()
+        self._results: list[ReduceResult] = []
         self._changed = Signal()
 
     def add_receipt(self, receipt: Receipt) -> None:
@@ -41,6 +43,11 @@ class LeaderLink:
         self._refusals.add(refusal)
         self._changed.notify()
 
+    def add_result(self, result: ReduceResult) -> None:
+        """Queues `result` for the next report."""
+        self._results.append(result)
+        self._changed.notify()
+
     def set_incarnation(self, incarnation: str) -> None:
         """Makes the next report say that every slice was dropped."""
         self._incarnation = incarnation
@@ -49,9 +56,10 @@ class LeaderLink:
     async def send_reports(self, websocket: web.WebSocketResponse) -> None:
         """Sends what is queued in batches, and an empty report after HEARTBEAT_SECONDS without any. Never returns."""
         while True:
-            report = AggregatorReport(self._incarnation, self._receipts, list(self._refusals))
+            report = AggregatorReport(self._incarnation, self._receipts, list(self._refusals), self._results)
             self._receipts = []
             self._refusals = set()
+            self._results = []
             await websocket.send_bytes(msgspec.msgpack.encode(report))
             await asyncio.sleep(_BATCH_SECONDS)
-            await self._changed.wait_until(lambda: self._receipts or self._refusals, HEARTBEAT_SECONDS)
+            await self._changed.wait_until(lambda: self._receipts or self._refusals or self._results, HEARTBEAT_SECONDS)

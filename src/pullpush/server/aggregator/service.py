@@ -1,6 +1,7 @@
 """The aggregator: holds slices of contributions, sums them on the leader's order, and serves its site's downloads."""
 
 import asyncio
+import itertools
 import logging
 import secrets
 
@@ -9,14 +10,15 @@ from aiohttp import WSMsgType, web
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.settings import ResolvedSettings
-from pullpush.concurrency import gather_all, race, start_task
+from pullpush.concurrency import race, start_task
 from pullpush.config import Config
-from pullpush.errors import ConfigError, RefusedError, UnavailableError
+from pullpush.errors import ConfigError, PullPushError, RefusedError
 from pullpush.protocol import routes
 from pullpush.protocol.messages import (
     AggregatorOrder,
     Announcement,
     ReducePlan,
+    ReduceResult,
 )
 from pullpush.protocol.records import Manifest
 from pullpush.protocol.server_list import ServerList
@@ -36,6 +38,8 @@ from pullpush.transport.credentials import read_sketch_seed
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import read_pieces
 
+MAX_EXCHANGE_COUNT = 15
+"""Concurrent ones in an attempt. With a connection per slice, handshakes can outlast their timeout at every retry."""
 _REJECTION_DELAY_SECONDS = 1.0
 
 _logger = logging.getLogger(__name__)
@@ -56,7 +60,6 @@ class Aggregator(Service):
         self._corrections = CorrectionStore(self, self._state)
         self._link_meter = LinkMeter(self, lambda: self._state.uploads.round if self._state.uploads else 0)
         self.add_route(routes.LINK, self._handle_link)
-        self.add_message_route(routes.REDUCE, self._handle_reduce)
         self.add_route(routes.EXCHANGE, self._handle_exchange)
         self.add_route(routes.RESIDUAL, self._handle_residual)
         serve_server_list(self)
@@ -88,6 +91,10 @@ class Aggregator(Service):
                 if self._must_yield_to_other_run(link, order.announcement):
                     return
                 self._apply_order(link, order)
+                # Exchanges take a lock in slice order, so the lowest unfinished slice runs everywhere: no deadlock.
+                locks = itertools.cycle(asyncio.Lock() for _ in range(MAX_EXCHANGE_COUNT))
+                for plan in order.plans:
+                    start_task(self._handle_reduce(link, plan, next(locks)))
 
         async def send_reports() -> None:
             # The first report makes the leader place slices here, so it must follow an accepted order.
@@ -156,21 +163,19 @@ class Aggregator(Service):
             indices = host_indices.get(worker, ()) if isinstance(worker, str) else [worker]
             budget.grant_round(sum(index not in self._state.revoked for index in indices))
 
-    async def _handle_reduce(self, call: Call, plans: ReducePlan | list[ReducePlan]) -> dict[str, float]:
-        """Returns the seconds after which each source's last site sum had arrived."""
-        plans = plans if isinstance(plans, list) else [plans]
-        await self._state.wait_for_order(lambda: all(self._state.is_committed(plan.round - 1) for plan in plans))
-        # Exchanges take the lock in slice order, so the lowest unfinished slice runs everywhere and nothing deadlocks.
-        exchange_lock = asyncio.Lock()
-        jobs = [self._start_job(plan, exchange_lock) for plan in plans]
-        await gather_all(job.wait_for_aggregate() for job in jobs)
-        sources = {source for job in jobs for source in job.arrival_seconds}
-        return {source: max(job.arrival_seconds.get(source, 0.0) for job in jobs) for source in sources}
+    async def _handle_reduce(self, link: LeaderLink, plan: ReducePlan, exchange_lock: asyncio.Lock) -> None:
+        try:
+            job = self._start_job(plan, exchange_lock)
+            await job.wait_for_aggregate()
+            link.add_result(ReduceResult(plan.attempt, job.arrival_seconds))
+        except Exception as error:  # Otherwise the leader would wait for the result.
+            if not isinstance(error, PullPushError):
+                _logger.exception("cannot reduce slice %d of attempt %s", plan.slice_index, plan.attempt)
+            link.add_result(ReduceResult(plan.attempt, error=str(error) or type(error).__name__))
 
     def _start_job(self, plan: ReducePlan, exchange_lock: asyncio.Lock) -> SliceJob:
         state = self._state
-        if state.uploads is None:
-            raise UnavailableError("no leader has opened a round yet")
+        assert state.uploads is not None
         payloads = state.uploads.get_payloads(plan.round, plan.tokens)
         attempts = {key.attempt for key in state.jobs if key.round == plan.round}
         if attempts and plan.attempt not in attempts:  # Workers prefetch the aggregate of every attempt.

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 from aiohttp import WSMsgType
 
 from pullpush.concurrency import Signal, maintain_tasks, race
 from pullpush.protocol import routes
-from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announcement
+from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announcement, ReducePlan, ReduceResult
 from pullpush.protocol.records import Manifest
 from pullpush.server.coordinator.term import Term
 
@@ -39,6 +39,8 @@ class AggregatorLinks:
         """By name: why a server that answers is not used."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
+        self._plans: dict[str, list[ReducePlan]] = {}
+        self._on_result: Callable[[str, ReduceResult], None] = lambda name, result: None
         self._excluded_until: dict[str, float] = {}
         self._changed = Signal()
 
@@ -49,6 +51,17 @@ class AggregatorLinks:
     def send_announcement(self) -> None:
         """Sends the current announcement to every aggregator."""
         self._version += 1
+        self._changed.notify()
+
+    def send_plans(
+        self, orders: Iterable[tuple[str, ReducePlan]], on_result: Callable[[str, ReduceResult], None]
+    ) -> None:
+        """Sends each plan to its aggregator, in place of any unsent ones. `on_result` gets every later result."""
+        self._on_result = on_result
+        self._plans = {}
+        for name, plan in orders:
+            if name in self.live:
+                self._plans.setdefault(name, []).append(plan)
         self._changed.notify()
 
     def discard_slice(self, name: str, token: int) -> None:
@@ -99,11 +112,14 @@ class AggregatorLinks:
                         manifest=manifest,
                         membership=None if membership is sent_membership else membership,
                         discarded_tokens=self._discarded_tokens.pop(name, []),
+                        plans=self._plans.pop(name, []),
                     )
                     await websocket.send_bytes(msgspec.msgpack.encode(order))
                     manifest = None
                     sent_membership = membership
-                    while version == self._version and name not in self._discarded_tokens | self._excluded_until:
+                    while version == self._version and not any(
+                        name in pending for pending in (self._plans, self._discarded_tokens, self._excluded_until)
+                    ):
                         await self._changed.wait()
 
             async def receive_reports() -> None:
@@ -113,11 +129,14 @@ class AggregatorLinks:
                         self.live[name] = report.incarnation
                         self._on_live_change()
                     self._on_report(name, report)
+                    for result in report.results:
+                        self._on_result(name, result)
 
             try:
                 with contextlib.suppress(OSError):
                     await race(wait_for_move(), wait_until_avoided(), receive_reports(), send_orders())
             finally:
+                self._plans.pop(name, None)
                 if self.live.pop(name, None):
                     _logger.warning("lost the link to %s", name)
                     self._on_live_change()

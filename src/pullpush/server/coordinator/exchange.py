@@ -1,35 +1,30 @@
 """The leader's side of the exchange between sites: it sends the orders, times them, and steers the owners."""
 
-import asyncio
 import statistics
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
-import msgspec
-import numpy as np
-
-from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
+from pullpush.concurrency import Signal
 from pullpush.config import Config
 from pullpush.errors import UnavailableError
-from pullpush.protocol import routes
-from pullpush.protocol.messages import ReducePlan
+from pullpush.protocol.messages import ReducePlan, ReduceResult
 from pullpush.transport.client import Transport
-from pullpush.transport.streams import Stream
 
-REDUCE_IDLE_SECONDS = 60.0
-MAX_REQUEST_COUNT = 15
-"""Per aggregator. With a connection per slice, the handshakes can outlast their timeout at every retry."""
+LONG_TIMEOUT_SECONDS = 60.0
+"""For the first exchange and pinned ones. It grows with their durations, or every attempt on a slow link would fail."""
 EXCHANGE_SLACK_SECONDS = 2.5
 """An exchange times out after this long plus three times its median duration, well before TCP reports a cut."""
 PIN_SECONDS = 300.0
 """How long owners stay in the leader's site after a failed exchange, which may mean a cut between two other sites."""
 SLOW_SITE_FACTOR = 1.5
 SLOW_SITE_SLACK_SECONDS = 0.1
+SLOW_SITE_WINDOW_SIZE = 3
+"""A site is slow if it was late in most of this many exchanges. One is too few, since a moved owner starts cold."""
 
 Arrival = tuple[str, Mapping[str, float]]
 """An owner, with the seconds after which it had each source's site sum."""
+Orders = Sequence[tuple[str, ReducePlan]]
 
 
 def find_slow_sites(config: Config, arrivals: Iterable[Arrival]) -> set[str]:
@@ -45,24 +40,20 @@ def find_slow_sites(config: Config, arrivals: Iterable[Arrival]) -> set[str]:
     return {site for site, seconds in typical.items() if seconds > limit}
 
 
-def _group_orders(orders: Sequence[tuple[str, ReducePlan]]) -> list[tuple[str, list[ReducePlan]]]:
-    """Returns at most MAX_REQUEST_COUNT requests for each aggregator."""
-    order_counts = Counter[str]()
-    groups = defaultdict[tuple[str, int], list[ReducePlan]](list)
-    for name, plan in orders:
-        groups[name, order_counts[name] % MAX_REQUEST_COUNT].append(plan)
-        order_counts[name] += 1
-    return [(name, plans) for (name, _), plans in groups.items()]
-
-
 class Exchange:
     """Runs the exchange of one attempt at a time. Earlier ones set its timeout, `slow_sites` and `is_pinned`."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self.slow_sites: set[str] = set()
+        self._late_sites: deque[set[str]] = deque(maxlen=SLOW_SITE_WINDOW_SIZE)
         self._durations: deque[float] = deque(maxlen=9)
         self._started_at = self._pinned_until = float("-inf")
+
+    @property
+    def slow_sites(self) -> set[str]:
+        """The sites that should own no slice."""
+        counts = Counter(site for sites in self._late_sites for site in sites)
+        return {site for site, count in counts.items() if 2 * count > SLOW_SITE_WINDOW_SIZE}
 
     @property
     def is_pinned(self) -> bool:
@@ -70,47 +61,49 @@ class Exchange:
         return time.monotonic() < self._pinned_until
 
     async def run(
-        self, orders: Sequence[tuple[str, ReducePlan]], on_sent: Callable[[], None], on_error: Callable[[str], None]
+        self,
+        orders: Orders,
+        send_plans: Callable[[Orders, Callable[[str, ReduceResult], None]], None],
+        on_sent: Callable[[], None],
+        on_error: Callable[[str], None],
     ) -> None:
-        """Returns once every aggregator of `orders` has the aggregate, or raises a transient error.
+        """Returns once every aggregator of `orders` has the aggregate, or raises UnavailableError.
 
-        Calls `on_sent` when the last order is written to its connection, and `on_error` with an aggregator that failed.
+        Calls `on_sent` after `send_plans`, and `on_error` with an aggregator that failed.
         """
         self._started_at = time.monotonic()
+        pending = Counter(name for name, _ in orders)
         arrivals: list[Arrival] = []
-        requests = _group_orders(orders)
-        unsent = set(range(len(requests)))
-        path = routes.REDUCE.get_path()
-        # An aggregator replies only at the end, so a fixed limit would fail every attempt on a slow link.
-        idle_seconds = max(REDUCE_IDLE_SECONDS, 3 * max(self._durations, default=0))
+        errors: list[tuple[str, str]] = []
+        changed = Signal()
 
-        async def iterate_body(index: int, body: bytes) -> AsyncIterator[Bytes]:
-            yield np.frombuffer(body, np.uint8)
-            unsent.discard(index)
-            if not unsent:
-                on_sent()
+        def add_result(name: str, result: ReduceResult) -> None:
+            if result.attempt == orders[0][1].attempt:
+                pending[name] -= 1
+                arrivals.append((name, result.arrival_seconds))
+                if result.error:
+                    errors.append((name, result.error))
+                changed.notify()
 
-        async def send_order(index: int, name: str, plans: list[ReducePlan]) -> None:
-            body = msgspec.msgpack.encode(plans if len(plans) > 1 else plans[0])
-            stream = Stream(len(body), iterate_body(index, body))
-            try:
-                async with self._transport.request(name, path, stream, idle_seconds=idle_seconds) as reply:
-                    arrivals.append((name, routes.REDUCE.decode_reply(await reply.read())))
-            except TRANSIENT_ERRORS:
-                on_error(name)
-                raise
-
-        timeout_seconds = None
-        if self._durations and not self.is_pinned:
+        is_timeout_long = self.is_pinned or not self._durations
+        if is_timeout_long:
+            timeout_seconds = max(LONG_TIMEOUT_SECONDS, 3 * max(self._durations, default=0))
+        else:
             timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._durations)
+        send_plans(orders, add_result)
+        on_sent()
         try:
-            async with asyncio.timeout(timeout_seconds):
-                await gather_all(send_order(index, *request) for index, request in enumerate(requests))
-        except TimeoutError:
-            raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s") from None
+            is_done = await changed.wait_until(lambda: errors or not pending.total(), timeout_seconds)
         finally:  # Also when cancelled: the replicas' majority can answer before the last aggregator.
             self._durations.append(time.monotonic() - self._started_at)
-            self.slow_sites = find_slow_sites(self._transport.config, arrivals)
+            self._late_sites.append(find_slow_sites(self._transport.config, arrivals))
+        if not is_done:
+            if is_timeout_long:
+                on_error(next(iter(+pending)))
+            raise UnavailableError(f"the exchange between sites took over {timeout_seconds:.1f} s")
+        if errors:
+            on_error(errors[0][0])
+            raise UnavailableError(": ".join(errors[0]))
 
     def record_failure(self, is_repeated: bool) -> None:
         """Pins the owners if the attempt failed late or repeatedly, as on a cut link. A lost aggregator fails early."""

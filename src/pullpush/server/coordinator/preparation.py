@@ -33,7 +33,9 @@ async def prepare_attempt(
 
     async def run_exchange() -> PrepareReply:
         # Workers learn of the attempt after the aggregators, since a broadcast to many blocks the event loop.
-        await collector.exchange.run(orders, on_sent=collector.announce_to_workers, on_error=exclude_aggregator)
+        await collector.exchange.run(
+            orders, collector.links.send_plans, collector.announce_to_workers, exclude_aggregator
+        )
         return await asyncio.Future()
 
     async def watch_links() -> PrepareReply:
