@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from benchmarks.simulation.network import Network, Optimizer
 from benchmarks.simulation.problem import Scenario, Shard, create_problem, get_learning_rate
 from pullpush.algorithm.adjusted_loss import Adjustment, compute_adjustment
-from pullpush.algorithm.codec import compute_weighted_sum, decode, encode
+from pullpush.algorithm.codec import compute_weighted_sum, decode, encode, get_encoded_size
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.defaults import resolve_settings
 from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
@@ -18,6 +18,7 @@ from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors, compute_shard_weights
+from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
@@ -78,6 +79,7 @@ class Simulation:
         self.rate_factor = 1.0
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
+        self._sum_residuals: dict[int, Bytes] = {}
         self.outer_state = self.outer_optimizer.create_state(len(self.model))
         self.channel_values = {name: np.zeros(channel.size, np.uint8) for name, channel in self.channels.items()}
         self.statistics = self.channel_values["buffers"].view(np.float32)
@@ -270,7 +272,11 @@ class Simulation:
         return self._quantize_values(total, settings.download_bits, 0)
 
     def _quantize_values(self, values: Floats, bits: int, sender: int) -> Floats:
-        return decode(encode(values, bits, dither_seed=self.round_number * 64 + sender), bits, values)
+        if self.settings.has_sum_feedback:
+            empty_residual = np.zeros(get_encoded_size(len(values), RESIDUAL_BITS), np.uint8)
+            residual = self._sum_residuals.setdefault(sender, empty_residual)
+            return decode(encode_with_feedback(values, bits, residual, residual), bits, values)
+        return decode(encode(values, bits, "peak", dither_seed=self.round_number * 64 + sender), bits, values)
 
     def _apply_channels(self, uploads: Uploads, contributors: Indices) -> None:
         """Reduces each channel as the aggregators do: a summary per site, then one combination."""
