@@ -26,7 +26,9 @@ from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.local_round import LocalRound
-from pullpush.worker.torch.schedule import Schedule
+from pullpush.worker.torch.model_transfer import ModelTransfer
+from pullpush.worker.torch.run_length import RunLength
+from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.seeding import Seeds
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
@@ -145,17 +147,22 @@ def replay_round(scenario, config, index, directory, number):
     manifest, run = committed.slicing.manifest, config.run
     algorithm = manifest.get_algorithm(config)
     arrays = RoundArrays(committed, ConsensusState(algorithm, committed.slicing.layout.block_tensors), algorithm)
-    schedule = Schedule(script.optimizer, script.scheduler, None, run.rounds, run.local_steps)
+    schedule = ScheduleGroup([script.optimizer], script.scheduler, None, RunLength(run.rounds, run.local_steps))
     batch_norm = BatchNormControl(script.model, script.optimizer, config)
     data = DataOrder(Seeds(manifest.seed, index), run)
     data.select_loader(script.loader)
-    local_round = LocalRound(script.model, script.optimizer, arrays, index, schedule, batch_norm, data)
+    local_round = LocalRound(ModelTransfer(script.model, arrays), script.optimizer, index, schedule, batch_norm, data)
 
     state = CarriedState.from_bytes((directory / f"{number}.safetensors").read_bytes())
     if number == state.resets.first_round:  # Any process can build the state with which a worker starts.
         assert local_round.export_state(current).compute_hash() == state.compute_hash()
     local_round.begin(current, state)
-    for _ in script.take_steps(local_round.iterate(lambda _: local_round.batch_count >= batch_count)):
+
+    def generate_batches():
+        while local_round.needs_batch(lambda _: local_round.batch_count >= batch_count):
+            yield local_round.take_batch()
+
+    for _ in script.take_steps(generate_batches()):
         pass
     work = local_round.finish()
     upload = {str(key): compute_hash(payload.tobytes()) for key, payload in enumerate(local_round.encode_upload(work))}

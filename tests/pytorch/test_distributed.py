@@ -1,4 +1,4 @@
-"""Ranks that would join under one index, or that synchronize their gradients, are refused."""
+"""Ranks are one worker only if they average their gradients, and a single process gets a group of one rank."""
 
 import json
 import os
@@ -17,12 +17,12 @@ from pullpush.launcher.initial_model import write_initial_model
 RANK_SCRIPT = """
 import json, os, sys, torch
 from pullpush.errors import ConfigError
-from pullpush.worker.torch.distributed import check_single_process
+from pullpush.worker.torch.distributed import connect_ranks
 
 def get_refusal(model, **variables):
     os.environ.update({f"PULLPUSH_WORKER_{name}": value for name, value in variables.items()})
     try:
-        check_single_process(model)
+        connect_ranks(model, None)
     except ConfigError as error:
         return str(error)
 
@@ -33,6 +33,7 @@ print(json.dumps({
     "wrapper": get_refusal(wrapped),
     "wrapped module": get_refusal(wrapped.module),
     "one rank per worker": get_refusal(plain, INDEX=sys.argv[2], COUNT="2"),
+    "gradients across workers": get_refusal(wrapped),
     "one index": get_refusal(plain, INDEX="0", COUNT="4"),
 }))
 torch.distributed.barrier()
@@ -40,15 +41,15 @@ torch.distributed.destroy_process_group()
 """
 
 
-def test_every_rank_refuses_a_shared_index_and_synchronized_gradients(tmp_path):
+def test_every_rank_refuses_a_shared_index_without_ddp_and_gradients_across_workers(tmp_path):
     environment = os.environ | {"GLOO_SOCKET_IFNAME": "lo"}
     command = [sys.executable, "-c", RANK_SCRIPT, tmp_path / "store"]
     processes = [subprocess.Popen([*command, rank], stdout=subprocess.PIPE, env=environment) for rank in "01"]
     for process in processes:
         refusals = json.loads(process.communicate()[0])
         assert refusals["no launcher"] is refusals["one rank per worker"] is None
-        assert "synchronizes the model's gradients over 2 ranks" in refusals["wrapper"]
-        assert refusals["wrapped module"] == refusals["wrapper"]
+        assert refusals["wrapper"] is refusals["wrapped module"] is None
+        assert "the ranks of DistributedDataParallel are workers 0, 1" in refusals["gradients across workers"]
         assert "the 2 ranks of the process group would all join as worker 0" in refusals["one index"]
 
 

@@ -9,6 +9,7 @@ from torch.optim import lr_scheduler as schedulers
 from harness.torch_training import create_classifier, start_cluster
 from pullpush import Worker
 from pullpush.errors import ConfigError
+from pullpush.worker.torch.run_length import RunLength
 from pullpush.worker.torch.schedule_checks import select_unit
 
 
@@ -52,20 +53,20 @@ WITH_LENGTH = {
 @pytest.mark.parametrize(("length", "expected_unit"), [(100, None), (5000, "step")])
 def test_length_in_steps_selects_the_unit(name, length, expected_unit):
     scheduler = WITH_LENGTH.get(name, create_linear_function)(create_optimizer(), length)
-    assert select_unit(scheduler, None, rounds=100, local_steps=50) == expected_unit
+    assert select_unit(scheduler, None, RunLength(100, 50)) == expected_unit
 
 
 @pytest.mark.parametrize("local_steps", [3, 51, 401])
 def test_periodic_function_sized_in_rounds_does_not_select_steps(local_steps):
     scheduler = schedulers.LambdaLR(create_optimizer(), lambda position: (1 + math.cos(math.pi * position / 100)) / 2)
-    assert select_unit(scheduler, None, rounds=100, local_steps=local_steps) is None
+    assert select_unit(scheduler, None, RunLength(100, local_steps)) is None
 
 
 @pytest.mark.parametrize("name", WITH_LENGTH)
 @pytest.mark.parametrize(("length", "unit"), [(50, None), (400, None), (20_000, None), (100, "step"), (5000, "round")])
 def test_wrong_length_is_refused(name, length, unit):
     with pytest.raises(ConfigError, match="but the run has"):
-        select_unit(WITH_LENGTH[name](create_optimizer(), length), unit, rounds=100, local_steps=50)
+        select_unit(WITH_LENGTH[name](create_optimizer(), length), unit, RunLength(100, 50))
 
 
 def create_cosine_with_floor(optimizer, length):
@@ -92,7 +93,7 @@ def create_cosine_with_floor(optimizer, length):
 )
 def test_schedule_that_changes_too_early_or_too_late_is_refused(create_scheduler, message):
     with pytest.raises(ConfigError, match=f"{message}.*but the run has 1,000 rounds"):
-        select_unit(create_scheduler(create_optimizer()), "round", rounds=1000, local_steps=50)
+        select_unit(create_scheduler(create_optimizer()), "round", RunLength(1000, 50))
 
 
 @pytest.mark.parametrize(
@@ -112,8 +113,8 @@ def test_schedule_that_changes_too_early_or_too_late_is_refused(create_scheduler
     ],
 )
 def test_ordinary_schedule_is_accepted(create_scheduler):
-    assert select_unit(create_scheduler(create_optimizer()), None, rounds=1000, local_steps=50) is None
-    assert select_unit(create_scheduler(create_optimizer()), "round", rounds=1000, local_steps=50) == "round"
+    assert select_unit(create_scheduler(create_optimizer()), None, RunLength(1000, 50)) is None
+    assert select_unit(create_scheduler(create_optimizer()), "round", RunLength(1000, 50)) == "round"
 
 
 def test_scheduler_is_refused_in_the_launchers_first_run_of_the_script(tmp_path, monkeypatch):

@@ -59,7 +59,7 @@ class CarriedState:
     def resets(self) -> Resets:
         """What this state declares about its origin."""
         names = "data.first_round", "consensus.reset_count", "optimizer.reset_count"
-        return Resets(*(int(self.arrays[name]) for name in names))
+        return Resets(*(int(self.arrays[name].flat[0]) for name in names))
 
     def to_bytes(self) -> bytes:
         """Returns a safetensors file, which unlike a pickle cannot run code in the process that reads it."""

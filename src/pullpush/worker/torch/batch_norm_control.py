@@ -18,6 +18,7 @@ from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_calls import check_redirectable, is_batch_norm
 from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.gradient_clip import GradientClip
+from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.parameter_change import ParameterChange
 from pullpush.worker.torch.tensors import get_learning_rate
 
@@ -30,7 +31,8 @@ _PREFIX = "control."
 class _ControlState:
     call_round_counts: NDArray[np.int64]
     """By layer index: the consecutive commits that have included this worker's measurement of it."""
-    average_gradient_norm: float = 0.0
+    average_gradient_norms: NDArray[np.float64]
+    """By optimizer."""
 
 
 class BatchNormControl:
@@ -45,7 +47,7 @@ class BatchNormControl:
             check_redirectable(model)
             if any(map(is_batch_norm, model.modules())):
                 self._fleet = FleetBatchNorm(model, config.run.local_steps, optimizer)
-        self._clip = GradientClip(optimizer)
+        self._clips = list(map(GradientClip, list_members(optimizer)))
         self._bypass_detector: BypassDetector | None = None
         self._call_round_counts = np.zeros(len(self._fleet.catalog.layers) if self._fleet else 0, np.int64)
         self._callers = b""
@@ -63,14 +65,14 @@ class BatchNormControl:
             self._fleet.statistics.rate_factor.raise_peak_rates(peak_learning_rates)
             self._fleet.begin_round(current, self._get_learning_rates())
             self._parameter_change = ParameterChange(self._model)
-            self._clip.take_clipped_count()
+            self._take_clipped_count()
         if self._config.algorithm.batch_norm == "fleet":
             self._bypass_detector = BypassDetector(self._model)
 
-    def begin_step(self) -> None:
+    def begin_step(self, optimizer_index: int = 0) -> None:
         """Call once before each optimizer step of a round. It can run inside a compiled function."""
         if self._fleet and self._config.run.clip_gradients is not False:
-            self._clip.clip_gradients()
+            self._clips[optimizer_index].clip_gradients()
 
     def record_step(self) -> None:
         """Call after each optimizer step. It can run inside a compiled function."""
@@ -81,7 +83,7 @@ class BatchNormControl:
         """Call after each batch. Returns whether to undo the steps so far, which still count toward the round."""
         must_undo = self._fleet is not None and self._fleet.review_batch(step_count, has_stepped)
         if must_undo:
-            self._clip.take_clipped_count()
+            self._take_clipped_count()
         return must_undo
 
     def is_round_over(self, current: Round, step_count: int, is_due: Callable[[int], bool]) -> bool:
@@ -112,7 +114,7 @@ class BatchNormControl:
             return None, 0
         report = self._fleet.finish_round(step_count, self._parameter_change.measure_significance())
         self._callers = report.callers
-        return report, self._clip.take_clipped_count()
+        return report, self._take_clipped_count()
 
     def record_inclusion(self) -> None:
         """Call if the commit has included the contribution."""
@@ -128,23 +130,27 @@ class BatchNormControl:
         """See `StateHolder`."""
         if not self._fleet:
             return {}
-        own = _ControlState(self._call_round_counts, float(self._clip.average_norm))
+        own = _ControlState(self._call_round_counts, np.array([float(clip.average_norm) for clip in self._clips]))
         return self._fleet.export_state() | export_fields({"control": own})
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """See `StateHolder`."""
         if not self._fleet:
             return import_fields({}, state)
-        own = _ControlState(self._call_round_counts)
+        own = _ControlState(self._call_round_counts, np.zeros(len(self._clips)))
         import_fields({"control": own}, {name: array for name, array in state.items() if name.startswith(_PREFIX)})
         self._fleet.import_state({name: array for name, array in state.items() if not name.startswith(_PREFIX)})
         self._call_round_counts = own.call_round_counts
-        self._clip.average_norm.fill_(own.average_gradient_norm)
+        for clip, norm in zip(self._clips, own.average_gradient_norms.tolist(), strict=True):
+            clip.average_norm.fill_(norm)
 
     def close(self) -> None:
         """Gives the layers their own behavior back. It can be called again."""
         if self._fleet:
             self._fleet.close()
+
+    def _take_clipped_count(self) -> int:
+        return max([clip.take_clipped_count() for clip in self._clips])
 
     def _check_callers(self, fleet: FleetBatchNorm, current: Round) -> None:
         """Only a layer's own callers stop, so that no other worker can end the run by claiming to call one."""

@@ -4,13 +4,13 @@ import itertools
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Protocol, TypeVar
 
 import numpy as np
 import torch
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from pullpush.errors import ConfigError
 from pullpush.worker.torch.seeded_loader import BatchKey, SeededLoader
@@ -228,7 +228,21 @@ def select_source(loader: Loader[Any], seeds: Seeds, batches_per_step: int, *, a
             "or a function create_batches(start_step) that returns the batches from that step on. If repeats "
             "are impossible or harmless, as with a queue, pass allow_repeats=True"
         )
-    return source_class(loader, seeds, batches_per_step)
+    return source_class(loader, _adapt_samplers(loader, seeds), batches_per_step)
+
+
+def _adapt_samplers(loader: object, seeds: Seeds) -> Seeds:
+    """Returns the seeds for `loader`. A sampler with a seed of its own would give all workers the same order."""
+    samplers = _list_components(loader)[2:]
+    shared_seeds = replace(seeds, is_order_shared=True)
+    for sampler in samplers:
+        # One with another number of replicas divides the data among the workers.
+        if isinstance(sampler, DistributedSampler) and sampler.num_replicas == seeds.rank_count:
+            sampler.seed = shared_seeds.derive_seeds(Purpose.SAMPLER, -1, 0, 1)[0]
+        elif type(sampler).__name__ == "SeedableRandomSampler":  # Accelerate's, and so the Trainer's.
+            sampler.initial_seed = shared_seeds.derive_seeds(Purpose.SAMPLER, -1, 0, 1)[0]
+    is_divided = any(hasattr(sampler, name) for sampler in samplers for name in ("num_replicas", "num_processes"))
+    return shared_seeds if is_divided else seeds
 
 
 def _is_indexable_only(loader: object) -> bool:

@@ -1,22 +1,103 @@
-"""Refuses a worker that is several processes: each would end its rounds alone, and their models would diverge."""
+"""Finds the ranks that form this worker, and refuses those whose models would not stay equal."""
 
 import os
+from collections.abc import Iterable
 
-from torch import distributed, nn
+import torch
+from torch import Tensor, distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from pullpush.errors import ConfigError
 from pullpush.worker.environment import WORKER_INDEX_VARIABLE
 from pullpush.worker.torch.instances import find_instances
+from pullpush.worker.torch.model_checks import sample_parameters
+from pullpush.worker.torch.ranks import RankGroup, Ranks
 
-_ADVICE = "a worker is one process: start one worker per device, without torchrun and DistributedDataParallel"
+_ADVICE = (
+    "wrap the model in DistributedDataParallel before creating the Worker. FSDP, DeepSpeed and tensor parallelism are "
+    "not supported"
+)
+_MAX_WEIGHT_DIFFERENCE = 1e-4
+"""Relative. Ranks on different kinds of device round their steps differently."""
 
 
-def check_single_process(model: nn.Module) -> None:
-    """Raises ConfigError if other ranks have this worker's index, or synchronize the gradients of `model`.
+def unwrap_model(model: nn.Module) -> nn.Module:
+    """Returns the module inside DistributedDataParallel, whose names are those of the run."""
+    uncompiled = getattr(model, "_orig_mod", model)
+    return uncompiled.module if isinstance(uncompiled, DistributedDataParallel) else model
 
-    It uses no collective operation, because the other ranks may never construct a Worker.
-    """
+
+def connect_ranks(model: nn.Module, index: int | None) -> Ranks:
+    """Returns the ranks that average the gradients of `model`. Raises ConfigError unless they are one worker."""
+    if not (wrappers := _find_wrappers(model)):
+        _check_single_process()
+        return Ranks()
+    for wrapper in wrappers:
+        if (size := wrapper.process_group.size()) != distributed.get_world_size():
+            raise ConfigError(
+                f"DistributedDataParallel spans {size} of {distributed.get_world_size()} ranks, but a worker is all "
+                "ranks of the default process group; start one torchrun for each worker"
+            )
+    ranks = RankGroup()
+    indices = ranks.gather_objects(os.environ.get(WORKER_INDEX_VARIABLE) if index is None else str(index))
+    if len(set(indices)) > 1:
+        raise ConfigError(
+            f"the ranks of DistributedDataParallel are workers {', '.join(map(str, indices))}, but only the ranks of "
+            "one worker may average their gradients; omit `index`, and start one torchrun for each worker"
+        )
+    return ranks
+
+
+def check_rank_support(
+    model: nn.Module,
+    optimizers: Iterable[torch.optim.Optimizer],
+    unfrozen_later: list[Tensor],
+    *,
+    uses_fleet_statistics: bool,
+) -> None:
+    """Raises ConfigError for what a worker of several ranks cannot train."""
+    wrappers = _find_wrappers(model)
+    owners = {id(parameter): wrapper for wrapper in wrappers for parameter in wrapper.parameters()}
+    for name, parameter in model.named_parameters():
+        if parameter.requires_grad and id(parameter) not in owners:
+            raise ConfigError(f"no DistributedDataParallel averages the gradient of {name!r} over the ranks; {_ADVICE}")
+    if not all(tensor.requires_grad and owners[id(tensor)].find_unused_parameters for tensor in unfrozen_later):
+        raise ConfigError(
+            "DistributedDataParallel ignores a parameter that was frozen when it was created; leave the modules of "
+            "`unfreeze` trainable, since the Worker freezes them, and pass find_unused_parameters=True"
+        )
+    if uses_fleet_statistics and any(isinstance(module, nn.SyncBatchNorm) for module in model.modules()):
+        raise ConfigError(
+            "SyncBatchNorm cannot use the fleet's statistics, which already cover all ranks; do not convert the "
+            'BatchNorm layers, or set algorithm.batch_norm = "local"'
+        )
+    if any(type(optimizer).__name__ == "ZeroRedundancyOptimizer" for optimizer in optimizers):
+        raise ConfigError("ZeroRedundancyOptimizer divides its state among the ranks; use the optimizer that it wraps")
+
+
+def check_unwrapped(model: nn.Module) -> None:
+    """Raises ConfigError if the script has wrapped the model of a single-process worker."""
+    if _find_wrappers(model):
+        raise ConfigError(f"the ranks would join as separate workers; {_ADVICE}")
+
+
+def check_equal_weights(model: nn.Module, ranks: Ranks) -> None:
+    """Raises ConfigError on every rank if a parameter differs from that of rank 0, which alone is uploaded."""
+    if ranks.count == 1:
+        return
+    expected, *others = ranks.gather_objects(sample_parameters(model))
+    for rank, samples in enumerate(others, 1):
+        for name, values in samples.items():
+            if (values - expected[name]).norm() > _MAX_WEIGHT_DIFFERENCE * expected[name].norm():
+                raise ConfigError(
+                    f"parameter {name!r} differs between ranks 0 and {rank} at the end of a round; call the "
+                    "DistributedDataParallel wrapper in the loop, and not the module inside it, and change the weights "
+                    "alike on all ranks"
+                )
+
+
+def _check_single_process() -> None:
+    """It uses no collective operation, because the other ranks may never construct a Worker."""
     has_process_group = distributed.is_available() and distributed.is_initialized()
     rank_count = distributed.get_world_size() if has_process_group else 1
     if worker_count := os.environ.get("PULLPUSH_WORKER_COUNT"):  # set by the launcher, and inherited by every rank
@@ -28,15 +109,15 @@ def check_single_process(model: nn.Module) -> None:
             raise ConfigError(
                 f"the {rank_count} ranks of the process group would all join as worker {index}; {_ADVICE}"
             )
-    if rank_count > 1 and (wrapper := _find_wrapper(model)) is not None:
-        size = wrapper.process_group.size()
-        raise ConfigError(f"DistributedDataParallel synchronizes the model's gradients over {size} ranks; {_ADVICE}")
 
 
-def _find_wrapper(model: nn.Module) -> DistributedDataParallel | None:
+def _find_wrappers(model: nn.Module) -> list[DistributedDataParallel]:
+    if not (distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1):
+        return []
     # A module has no reference to its wrapper, and a script may pass either of them.
     parameter_ids = set(map(id, model.parameters()))
-    for wrapper in find_instances(DistributedDataParallel):
-        if not parameter_ids.isdisjoint(map(id, wrapper.parameters())) and wrapper.process_group.size() > 1:
-            return wrapper
-    return None
+    return [
+        wrapper
+        for wrapper in find_instances(DistributedDataParallel)
+        if not parameter_ids.isdisjoint(map(id, wrapper.parameters())) and wrapper.process_group.size() > 1
+    ]

@@ -6,9 +6,9 @@ from typing import TypeVar
 _Instance = TypeVar("_Instance")
 
 
-def find_instances(base_class: type[_Instance]) -> list[_Instance]:
-    """Returns the live instances of a Python class and its subclasses."""
-    classes = [base_class]
+def find_instances(*base_classes: type[_Instance]) -> list[_Instance]:
+    """Returns the live instances of Python classes and their subclasses."""
+    classes = list(base_classes)
     for known_class in classes:
         classes.extend(known_class.__subclasses__())
     # Unlike `gc.get_objects`, this takes no reference to a tuple that another thread is still building.

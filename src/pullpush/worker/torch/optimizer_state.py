@@ -10,6 +10,7 @@ from torch.optim import Optimizer
 
 from pullpush.protocol.layout import Array
 from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
+from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.tensors import get_tensors
 
 OptimizerStates = dict[Optimizer, tuple[dict[Tensor, Any], list[dict[str, Any]]]]
@@ -115,7 +116,7 @@ def list_state_tensors(optimizer: Optimizer) -> list[Tensor]:
 
 
 def _list_optimizers(optimizer: Optimizer) -> list[Optimizer]:
-    parts = [optimizer]
+    parts = list(list_members(optimizer))
     for part in parts:
         parts.extend(value for value in vars(part).values() if isinstance(value, Optimizer) and value not in parts)
     return parts

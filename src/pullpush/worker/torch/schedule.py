@@ -15,7 +15,8 @@ from torch.optim.lr_scheduler import CosineAnnealingWarmRestarts, LambdaLR, LRSc
 from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array
 from pullpush.worker.torch.group_options import RATE_NAME, assign_options, assign_rates, read_options, read_rates
-from pullpush.worker.torch.schedule_checks import Scheduler, SchedulerUnit, check_fit, check_scheduler, select_unit
+from pullpush.worker.torch.run_length import RunLength, SchedulerUnit
+from pullpush.worker.torch.schedule_checks import Scheduler, check_fit, check_scheduler, select_unit
 from pullpush.worker.torch.schedule_digest import (
     compute_digest,
     describe_factor,
@@ -36,7 +37,7 @@ from pullpush.worker.torch.tensors import get_learning_rate
 _MAX_IRREGULAR_STEP_COUNT = 8
 _MAX_MISSING_CALL_FRACTION = 0.02
 """A loop may leave out `scheduler.step()` whenever a gradient scaler changes its scale."""
-_UNITS: tuple[SchedulerUnit | None, ...] = None, "round", "step"
+_UNITS: tuple[SchedulerUnit | None, ...] = None, "round", "step", "epoch"
 _ROUND_KEY = "pullpush_schedule_round"
 """States the round in each group of an optimizer's checkpoint. A live entry would recompile a compiled step."""
 _UNIT_ADVICE = 'size the scheduler in rounds or in optimizer steps, and pass scheduler_unit="round" or "step" to Worker'
@@ -50,7 +51,7 @@ class _RoundState(NamedTuple):
 
 
 class Schedule:
-    """Positions a scheduler at `schedule_round`, or at `schedule_round * local_steps + step_count`.
+    """Positions a scheduler at `schedule_round`, at its epoch, or at `schedule_round * local_steps + step_count`.
 
     Until `close`, the loop's own `scheduler.step()` calls are only counted. Without an explicit unit they select it:
     one call per optimizer step means steps, and no call means rounds. Any other pattern raises ConfigError, as does a
@@ -64,14 +65,15 @@ class Schedule:
         unit: SchedulerUnit | None,
         rounds: int,
         local_steps: int,
+        epochs: int | None = None,
     ) -> None:
-        self._unit = select_unit(scheduler, unit, rounds, local_steps)
+        self._length = RunLength(rounds, local_steps, epochs)
+        self._unit = select_unit(scheduler, unit, self._length)
         if not isinstance(scheduler, LRScheduler):
             scheduler = _create_scheduler(optimizer, scheduler)
         self._optimizer = optimizer
         self._scheduler = scheduler
-        self._rounds = rounds
-        self._local_steps = local_steps
+        self._is_ignoring_calls = False
         self._is_inferred = self._unit is None
         self._position = 0
         self._schedule_round = 0
@@ -127,6 +129,10 @@ class Schedule:
             )
         self._group_count = len(groups)
 
+    def ignore_calls(self, is_ignoring: bool) -> None:
+        """Between two epochs, the loop's `scheduler.step()` says nothing about the unit."""
+        self._is_ignoring_calls = is_ignoring
+
     def get_peak_rates(self) -> list[float]:
         """Returns each group's highest rate up to the current position, whenever this worker started."""
         return list(map(max, itertools.zip_longest(read_rates(self._optimizer), self._peak_rates, fillvalue=0.0)))
@@ -139,7 +145,7 @@ class Schedule:
             return
         self.adopt_new_groups()
         self._schedule_round = schedule_round
-        position = schedule_round * self._get_round_length()
+        position = self._length.locate(schedule_round, self._unit)
         if self._round_state is None:  # The script may have loaded a checkpoint, before or after creating the Worker.
             self._position = get_position(self._scheduler)
             self._adopt_rates(self._scheduler, schedule_round)
@@ -161,8 +167,8 @@ class Schedule:
         if self._unit is None:
             return ""
         if self._description is None:
-            round_length = self._get_round_length()
-            positions = [*range(0, self._rounds * round_length, round_length)]
+            round_length = self._length.local_steps if self._unit == "step" else 1
+            positions = [*range(0, self._length.count(self._unit), round_length)]
             positions += [2**exponent for exponent in range((round_length - 1).bit_length())]  # A short warm-up.
             self._description = describe_schedule(self._scheduler, positions) if self._scheduler else []
         texts = self._description
@@ -201,20 +207,20 @@ class Schedule:
         if not self._is_inferred:
             return False
         if self._unit is None:
-            self._unit = "step" if call_count > 0 else "round"
-            if self._unit == "round" and self._round_unit_error:
+            self._unit = "step" if call_count > 0 else self._length.coarse_unit
+            if self._unit != "step" and self._round_unit_error:
                 raise self._round_unit_error
             assert self._scheduler is not None
-            check_fit(self._scheduler, self._unit, self._rounds, self._local_steps)
+            check_fit(self._scheduler, self._unit, self._length)
             self._check_position()
-            if self._position > self._schedule_round * self._get_round_length():
+            if self._position > self._length.locate(self._schedule_round, self._unit):
                 self.begin_round(self._schedule_round)
             return self._unit == "step"
         if call_count == batch_step_count:
             self._irregular_step_count = 0
         else:
             self._irregular_step_count += 1
-        if self._unit == "round":
+        if self._unit != "step":
             is_inconsistent = call_count > 0
         else:
             # A gradient scaler that skips steps causes extra calls, but not for many steps in a row.
@@ -228,7 +234,7 @@ class Schedule:
     def begin_step(self, step_count: int) -> None:
         """Sets the rates for the step that follows `step_count` steps of the current round."""
         if self._scheduler and self._unit == "step":
-            self._advance_scheduler(self._schedule_round * self._local_steps + step_count)
+            self._advance_scheduler(self._length.locate(self._schedule_round, "step") + step_count)
         self._record_rates()
 
     def _mark_groups(self, groups: list[dict[str, Any]]) -> None:
@@ -265,14 +271,14 @@ class Schedule:
                 'both group["lr"] and group["initial_lr"] to the intended rate before creating the scheduler'
             )
             is_checkpoint = all(group.get(_ROUND_KEY) == 0 for group in groups)
-            if not is_checkpoint or position > (0 if self._unit == "round" else self._local_steps):
+            if not is_checkpoint or position > (self._length.local_steps if self._unit in ("step", None) else 0):
                 raise error
             self._round_unit_error = error if position > 0 else None
 
     def _find_rates(self, scheduler: LRScheduler, candidates: list[list[float]]) -> int | None:
         """Returns the first position in the run at which the optimizer's rates equal one of `candidates`."""
         self._save_round_state(scheduler)
-        run_length = self._rounds * (1 if self._unit == "round" else self._local_steps)
+        run_length = self._length.count(self._unit or "step")
         position = None
         # A scheduler that is sized in rounds can fail beyond its end.
         with _ignore_order_warning(), contextlib.suppress(ArithmeticError, LookupError, ValueError):
@@ -396,23 +402,22 @@ class Schedule:
             if not MIN_RATE <= rate < math.inf:
                 raise ConfigError(
                     f"the learning rate of group {index} is {rate:g} after {self._position:,} {self._unit or 'round'}s "
-                    f"of the schedule; the run has {self._rounds:,} rounds of {self._local_steps:,} steps"
+                    f"of the schedule; the run has {self._length.rounds:,} rounds of {self._length.local_steps:,} steps"
                 )
-
-    def _get_round_length(self) -> int:
-        return self._local_steps if self._unit == "step" else 1
 
     def _check_position(self) -> None:
         if self._unit is None:
             return
-        round_length = self._get_round_length()
-        if self._position > (self._schedule_round + 1) * round_length:
+        if self._position > self._length.locate(self._schedule_round + 1, self._unit):
             raise ConfigError(
                 f"the scheduler has already counted {self._position:,} {self._unit}s, but the run has completed "
-                f"{self._schedule_round * round_length:,}; pass a new scheduler, which the worker positions"
+                f"{self._length.locate(self._schedule_round, self._unit):,}; pass a new scheduler, which the worker "
+                "positions"
             )
 
     def _count_call(self, *arguments: object, **options: object) -> None:
+        if self._is_ignoring_calls:
+            return
         if (arguments or options) and self._is_inferred:
             raise ConfigError(
                 f"the loop calls scheduler.step() with an argument, whose unit is unknown; {_UNIT_ADVICE}"

@@ -27,14 +27,19 @@ class Purpose(IntEnum):
 
 @dataclass(frozen=True)
 class Seeds:
-    """The seeds of one worker in one run."""
+    """The seeds of one rank of one worker in one run."""
 
     run_seed: int
     worker_index: int
+    rank: int = 0
+    rank_count: int = 1
+    is_order_shared: bool = False
+    """Whether the loader divides one order among the ranks, which must then draw it from the same seeds."""
 
     def derive_seeds(self, purpose: Purpose, epoch: int, offset: int, count: int) -> tuple[int, ...]:
         """Returns `count` independent 32-bit seeds."""
-        key = struct.pack("<5q", self.run_seed, self.worker_index, purpose, epoch, offset)
+        rank = 0 if self.is_order_shared and purpose in (Purpose.EPOCH, Purpose.SAMPLER) else self.rank
+        key = struct.pack("<q2i3q", self.run_seed, self.worker_index, rank, purpose, epoch, offset)
         return struct.unpack(f"<{count}I", blake3(key).digest(4 * count))
 
     def seed_global_generators(self, purpose: Purpose, epoch: int, offset: int) -> None:

@@ -1,6 +1,6 @@
 """Moves a module's tensors to and from the flat arrays."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import ml_dtypes
@@ -36,9 +36,10 @@ def is_parameter(tensor: Tensor) -> bool:
     return isinstance(tensor, nn.Parameter) or (tensor.requires_grad and tensor.is_leaf)
 
 
-def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
+def describe_tensors(tensors: Mapping[str, Tensor], as_buffers: Iterable[Tensor] = ()) -> tuple[TensorSpec, ...]:
     """Returns the specs of a state dict. Raises ConfigError for an entry that cannot be synchronized."""
     specs = []
+    buffer_ids = set(map(id, as_buffers))
     specs_by_storage: dict[object, TensorSpec] = {}
     for name, tensor in tensors.items():
         if not isinstance(tensor, Tensor) or tensor.layout != torch.strided or tensor.is_meta:
@@ -46,7 +47,7 @@ def describe_tensors(tensors: Mapping[str, Tensor]) -> tuple[TensorSpec, ...]:
         if nn.parameter.is_lazy(tensor):
             raise ConfigError(f"{name!r} is uninitialized; run one forward pass before creating the Worker")
         kind: Kind = "buffer"
-        if is_parameter(tensor):
+        if is_parameter(tensor) and id(tensor) not in buffer_ids:
             kind = "parameter" if tensor.requires_grad else "constant"
         dtype = str(tensor.dtype).removeprefix("torch.")
         shape = tuple(tensor.shape)
@@ -122,6 +123,6 @@ def store_local_model(model: nn.Module, arrays: RoundArrays) -> None:
     for spec in arrays.layout.get_specs("constant"):
         if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(arrays.tensors[spec.name])):
             raise ConfigError(
-                f"frozen parameter {spec.name!r} changed, but the run keeps its value of round 0; set requires_grad "
-                "before creating the Worker (with lr=0 until it should train), or register it as a buffer"
+                f"frozen parameter {spec.name!r} changed, but the run keeps its value of round 0; pass its module "
+                "to Worker in unfreeze={module: epoch} or moving_averages={module: source}, or register it as a buffer"
             )

@@ -1,39 +1,40 @@
 """The worker API for a PyTorch training loop."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
-from typing import Self
+from typing import Any, Self
 
 import torch
 from torch import nn
+from torch.optim import Optimizer
 
+from pullpush.errors import ConfigError
+from pullpush.worker.alone import AloneWorker, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
-from pullpush.worker.environment import load_worker_config
+from pullpush.worker.integrations.accelerate import unwrap_loader, unwrap_optimizer
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.batch_sources import Batch, Loader
 from pullpush.worker.torch.class_names import find_class_labels
 from pullpush.worker.torch.data_order import DataOrder
-from pullpush.worker.torch.distributed import check_single_process
+from pullpush.worker.torch.distributed import check_rank_support, check_unwrapped, connect_ranks, unwrap_model
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
+from pullpush.worker.torch.model_transfer import ModelTransfer
+from pullpush.worker.torch.moving_averages import Average, MovingAverages
+from pullpush.worker.torch.optimizer_group import combine_optimizers, list_members
+from pullpush.worker.torch.rank_driver import RankDriver
 from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
-from pullpush.worker.torch.schedule import Schedule
-from pullpush.worker.torch.schedule_checks import (
-    Scheduler,
-    SchedulerUnit,
-    check_other_schedulers,
-    check_scheduler,
-    select_unit,
-)
+from pullpush.worker.torch.run_length import RunLength, SchedulerUnit
+from pullpush.worker.torch.schedule_checks import Scheduler, check_other_schedulers
+from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.seeding import Seeds
-from pullpush.worker.torch.tensors import (
-    convert_to_arrays,
-    describe_tensors,
-    get_tensors,
-)
+from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors, list_optimizer_parameters
+from pullpush.worker.torch.unfreezing import Unfreezing
 from pullpush.worker.torch.weight_copies import check_optimizer
+from pullpush.worker.unconnected_arrays import create_arrays
 from pullpush.worker_status import record_config_errors, record_error, record_loop
 
 
@@ -44,12 +45,18 @@ class Worker:
     construction when local training gives NaN or infinity.
 
     Args:
-        model: Its state dict must match the run's; ConfigError names the first difference.
-        optimizer: Its steps are the local steps.
-        cluster_file: Ignored under a launcher, which sets PULLPUSH_CLUSTER_FILE.
-        scheduler: A torch scheduler, or a function from the number of completed rounds to a learning-rate factor.
+        model: Its state dict must match the run's; ConfigError names the first difference. The ranks of a
+            DistributedDataParallel are one worker, and each of them creates a Worker.
+        optimizer: Its steps are the local steps. Of a list, those of the first are.
+        cluster_file: Ignored under a launcher, which sets PULLPUSH_CLUSTER_FILE. Without both, it trains alone.
+        scheduler: One of torch or timm, or a function from the completed rounds or epochs to a learning-rate factor.
+            A list has one, or None, for each optimizer.
         scheduler_unit: What the scheduler counts. By default optimizer steps if the loop steps it after each of
-            them, and otherwise rounds. Either way the worker positions it, and the loop's calls have no effect.
+            them, and otherwise epochs or rounds. The worker positions it, and the loop's calls have no effect.
+        epochs: The number of equal parts into which `iterate_epochs` divides the run.
+        unfreeze: Parts of `model` that stay frozen for the given number of epochs, or without `epochs` of rounds.
+        moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
+            one of its children needs no entry, unless it is a frozen part of the model.
         index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
         class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
             `class_to_idx` or `classes`.
@@ -61,40 +68,65 @@ class Worker:
     def __init__(
         self,
         model: nn.Module,
-        optimizer: torch.optim.Optimizer,
+        optimizer: Optimizer | Sequence[Optimizer],
         cluster_file: str | PathLike[str] | None = None,
         *,
-        scheduler: Scheduler | None = None,
+        scheduler: Scheduler | Sequence[Scheduler | None] | None = None,
         scheduler_unit: SchedulerUnit | None = None,
+        epochs: int | None = None,
+        unfreeze: Mapping[nn.Module, int] | None = None,
+        moving_averages: Mapping[Average, nn.Module] | Iterable[tuple[Average, nn.Module]] = (),
         index: int | None = None,
         class_names: Iterable[str] | None = None,
         on_round_start: Callable[[Round, CarriedState], None] | None = None,
         on_round_end: Callable[[ArrayWorker], None] | None = None,
     ) -> None:
-        # These checks precede ArrayWorker, at which the launcher's first run of the script exits.
-        check_single_process(model)
-        tensors = get_tensors(model)
-        specs = describe_tensors(tensors)
-        check_optimizer(optimizer)
+        self._model = model = unwrap_model(model)
+        self._ranks = ranks = connect_ranks(model, index)
+        optimizer = combine_optimizers(optimizer, unwrap_optimizer)
+        for member in list_members(optimizer):
+            check_optimizer(member)
+        describe_tensors(tensors := get_tensors(model))
         check_ownership(model, optimizer)
-        check_scheduler(optimizer, scheduler, scheduler_unit)
         check_other_schedulers(model, optimizer)
-        config = load_worker_config(cluster_file)
-        select_unit(scheduler, scheduler_unit, config.run.rounds, config.run.local_steps)
-        self._batch_norm = BatchNormControl(model, optimizer, config)
-        self.array_worker = ArrayWorker(convert_to_arrays(tensors), cluster_file, specs=specs, index=index)
-        self.config = self.array_worker.config
-        self.index = self.array_worker.index
+        self.config = load_worker_config(cluster_file)
+        self._length = RunLength.from_settings(self.config.run, epochs)
+        unfreezing = Unfreezing(unfreeze or {}, list_optimizer_parameters(optimizer), self._length)
+        if ranks.count > 1:
+            is_fleet = self.config.algorithm.batch_norm == "fleet"
+            check_rank_support(model, list_members(optimizer), unfreezing.parameters, uses_fleet_statistics=is_fleet)
+        pairs = moving_averages.items() if isinstance(moving_averages, Mapping) else moving_averages
+        averages = MovingAverages(model, [(average, unwrap_model(source)) for average, source in pairs])
+        with unfreezing.mark_trainable():
+            specs = describe_tensors(tensors, averages.inner_tensors)
+        batch_norm = BatchNormControl(model, optimizer, self.config)
+
+        def join_run() -> tuple[Any, ...]:
+            """The launcher's first run of the script exits here, so all checks come first."""
+            if index is None and is_alone(cluster_file):
+                self.array_worker: ArrayWorker = AloneWorker(convert_to_arrays(tensors), specs)
+            else:
+                self.array_worker = ArrayWorker(convert_to_arrays(tensors), cluster_file, specs=specs, index=index)
+            joined = self.array_worker
+            return joined.index, joined.arrays.slicing.manifest, joined.algorithm, joined.verified_commit.round
+
+        with contextlib.ExitStack() as stack:
+            schedule = ScheduleGroup(list_members(optimizer), scheduler, scheduler_unit, self._length)
+            stack.callback(schedule.close)
+            self.index, manifest, algorithm, joined_round = ranks.call_on_first(join_run)
+            stack.pop_all()
+        arrays = self.array_worker.arrays if ranks.is_first else create_arrays(manifest, algorithm)
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
-        self._model = model
-        self._initial_samples = sample_parameters(model)
-        run = self.config.run
-        schedule = Schedule(optimizer, scheduler, scheduler_unit, run.rounds, run.local_steps)
-        self._data = DataOrder(Seeds(self.array_worker.seed, self.index), run)
-        self._local_round = LocalRound(
-            model, optimizer, self.array_worker.arrays, self.index, schedule, self._batch_norm, self._data
+        self._initial_samples = sample_parameters(model) if joined_round == 0 else None
+        self._data = DataOrder(Seeds(manifest.seed, self.index, ranks.rank, ranks.count), self.config.run)
+        self._move_batch: Callable[[Any], Any] | None = None
+        self._epoch: int | None = None
+        transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
+        self._local_round = LocalRound(transfer, optimizer, self.index, schedule, batch_norm, self._data)
+        hooks = RoundHooks(on_round_start, on_round_end)
+        self._driver = RankDriver(
+            ranks, self._local_round, lambda driven: RoundDriver(self.array_worker, driven, hooks)
         )
-        self._driver = RoundDriver(self.array_worker, self._local_round, RoundHooks(on_round_start, on_round_end))
 
     @property
     def round(self) -> Round | None:
@@ -108,7 +140,8 @@ class Worker:
 
     def log_metrics(self, values: Mapping[str, torch.Tensor | float]) -> None:
         """Adds scalars, such as `{"loss": loss}`, to this round's means. It does not wait for the device."""
-        self._driver.metrics.add_values(values)
+        if self._ranks.is_first:
+            self._driver.driver.metrics.add_values(values)
 
     def __enter__(self) -> Self:
         return self
@@ -121,14 +154,31 @@ class Worker:
         """Leaves the run and detaches from the optimizer and the scheduler."""
         self._driver.close()
         self._local_round.close()
-        self.array_worker.close()
+        if self._ranks.is_first:
+            self.array_worker.close()
+
+    def iterate_epochs(self, loader: Loader[Batch], **options: Any) -> Iterator[tuple[int, Iterator[Batch]]]:
+        """Yields each remaining epoch's number and its batches, and then closes the worker. See `iterate`.
+
+        Before and after an epoch's batches, the module holds the newest committed model.
+        """
+        self.select_loader(loader, **options)
+        while (epoch := self.begin_epoch()) is not None:
+            batch_count = self._local_round.batch_count
+            started = self.round
+            yield epoch, self.iterate(loader, **options)
+            if self.round is started and self._local_round.batch_count == batch_count:
+                raise ConfigError(
+                    f"the loop took no batch in epoch {epoch}; iterate over those that come with the epoch"
+                )
+        self.close()
 
     def iterate(
         self, loader: Loader[Batch], *, batches_per_step: int = 1, allow_repeats: bool = False
     ) -> Iterator[Batch]:
-        """Yields batches until the run ends, restarting `loader` as needed, and synchronizes between batches.
+        """Yields batches until the run or the epoch ends, restarting `loader` as needed, and synchronizes between them.
 
-        Afterwards the module holds the final committed model. Raises RunFailedError if the run cannot continue.
+        Afterwards the module holds the newest committed model. Raises RunFailedError if the run cannot continue.
 
         Args:
             loader: A map-style DataLoader, a sequence, a stream with `set_epoch`, torchdata's StatefulDataLoader, or a
@@ -136,19 +186,58 @@ class Worker:
             batches_per_step: The batches that the loop accumulates, from which a restarted worker finds its position.
             allow_repeats: Accepts any iterable, although a restarted worker reads it from its beginning.
         """
-        with record_loop():
-            self._data.select_loader(loader, batches_per_step=batches_per_step, allow_repeats=allow_repeats)
-            if labels := find_class_labels(loader) if self._class_labels is None else self._class_labels:
-                self.array_worker.declare_classes(labels)
-            if not self._local_round.has_begun:
-                check_single_process(self._model)
-                if not self._local_round.has_trial_step and self.array_worker.verified_commit.round == 0:
-                    check_initial_values(self._model, self._initial_samples)
-                self._driver.begin_round()
+        with record_loop() if self._ranks.is_first else record_config_errors():
+            self.select_loader(loader, batches_per_step=batches_per_step, allow_repeats=allow_repeats)
             try:
-                while self.round:
-                    yield from self._local_round.iterate(self._driver.is_round_over)
-                    self._driver.finish_round()
-                    self._driver.begin_round()
+                while self.prepare_batch():
+                    yield self.take_batch()
             finally:
                 self._data.suspend()
+
+    @record_config_errors()
+    def select_loader(self, loader: Loader[Any], *, batches_per_step: int = 1, allow_repeats: bool = False) -> None:
+        """With the next three methods, it lets a framework that owns the loop do what `iterate` does."""
+        loader, self._move_batch = unwrap_loader(loader)
+        self._data.select_loader(loader, batches_per_step=batches_per_step, allow_repeats=allow_repeats)
+        labels = find_class_labels(loader) if self._class_labels is None else self._class_labels
+        if labels and self._ranks.is_first:
+            self.array_worker.declare_classes(labels)
+
+    @record_config_errors()
+    def begin_epoch(self) -> int | None:
+        """Returns the epoch of the open round, at whose end `prepare_batch` returns False. None after the run."""
+        if not self._length.epochs:
+            raise ConfigError("a loop with epochs needs their number; pass epochs= to Worker")
+        self._begin_first_round()
+        if self.round is None:
+            return None
+        self._local_round.pause()
+        self._epoch = self._length.locate(self.round.schedule_round, "epoch")
+        return self._epoch
+
+    def prepare_batch(self) -> bool:
+        """Synchronizes if the round is over. Returns whether the run, and any epoch, has another batch."""
+        self._begin_first_round()
+        while current := self.round:
+            if self._epoch not in (None, self._length.locate(current.schedule_round, "epoch")):
+                self._local_round.pause()
+                break
+            if self._local_round.needs_batch(self._driver.is_round_over):
+                return True
+            self._driver.finish_round()
+            self._driver.begin_round()
+        return False
+
+    def take_batch(self) -> Any:
+        """Call after `prepare_batch`, once or for each batch of a step."""
+        batch = self._local_round.take_batch()
+        return self._move_batch(batch) if self._move_batch else batch
+
+    def _begin_first_round(self) -> None:
+        if self._local_round.has_begun:
+            return
+        if self._ranks.count == 1:
+            check_unwrapped(self._model)
+        if self._initial_samples and not self._local_round.has_trial_step:
+            check_initial_values(self._model, self._initial_samples)
+        self._driver.begin_round()

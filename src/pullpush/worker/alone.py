@@ -1,0 +1,113 @@
+"""Lets a script train without servers if it names no cluster file and has no launcher."""
+
+import os
+import sys
+from collections.abc import Iterable, Mapping
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.config import LOOPBACK_HOST, ClusterFile, Config, Role, RunSettings, ServerSpec, WorkerGroup
+from pullpush.protocol.layout import Array, TensorSpec
+from pullpush.protocol.records import FORMAT_VERSION, Commit, Manifest
+from pullpush.worker import environment
+from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.round_arrays import Outcome, Round
+from pullpush.worker.unconnected_arrays import create_arrays
+
+_LAUNCHER_VARIABLES = (
+    environment.CLUSTER_FILE_VARIABLE,
+    environment.WORKER_INDEX_VARIABLE,
+    environment.INITIAL_MODEL_VARIABLE,
+    "PULLPUSH_STATUS_FILE",
+    "PULLPUSH_PROCESS_TOKEN",
+)
+_RUN = RunSettings(rounds=20)
+"""The length of `pullpush run` without options."""
+
+
+def is_alone(cluster_file: str | PathLike[str] | None) -> bool:
+    """Returns whether nothing refers to a run. Any of a launcher's variables does, even if it is empty."""
+    return cluster_file is None and not any(name in os.environ for name in _LAUNCHER_VARIABLES)
+
+
+def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Config:
+    """Returns the launcher's cluster file, or else `cluster_file`, or else the settings with which to train alone."""
+    if not is_alone(cluster_file):
+        return environment.load_worker_config(cluster_file)
+    roles: tuple[Role, ...] = "coordinator", "aggregator", "replica"
+    servers = [
+        ServerSpec(name=role, role=role, site="alone", host=LOOPBACK_HOST, port=port)  # Nothing connects to them.
+        for port, role in enumerate(roles, 1)
+    ]
+    document = ClusterFile(
+        run=_RUN,
+        algorithm=AlgorithmSettings(rule="mean", batch_norm="local", second_moment="element"),
+        servers=tuple(servers),
+        workers=(WorkerGroup(host=LOOPBACK_HOST, site="alone", count=1),),
+    )
+    return Config(document, Path("no cluster file"))
+
+
+def announce_training_alone(length: str) -> None:
+    """`length` completes the sentence."""
+    print(
+        f"pullpush: no cluster file and no launcher, so this script trains alone, {length}, and commits nothing. "
+        "Start it with `pullpush run` or `pullpush workers` to train with others.",
+        file=sys.stderr,
+    )
+
+
+class AloneWorker(ArrayWorker):
+    """Each round starts from the local model of the last, so the steps are those of ordinary training."""
+
+    def __init__(self, tensors: Mapping[str, Array], specs: tuple[TensorSpec, ...]) -> None:
+        self.config, self.index, self.seed = load_worker_config(), 0, 0
+        manifest = Manifest(
+            format_version=FORMAT_VERSION,
+            run_id="",
+            tensors=specs,
+            slice_count=1,
+            download_bits=32,
+            snapshot_interval=1,
+            settings={},
+        )
+        self.algorithm = manifest.get_algorithm(self.config)
+        self.arrays = create_arrays(manifest, self.algorithm)
+        self.arrays.committed.load_tensors(tensors)
+        self.layout, self.tensors, self.channel_values = (
+            self.arrays.layout,
+            self.arrays.tensors,
+            self.arrays.channel_values,
+        )
+        self.parameters, self.start, self.correction = self.arrays.parameters, self.arrays.start, self.arrays.correction
+        self._round_count = 0
+        announce_training_alone(f"for {_RUN.rounds} rounds of {_RUN.local_steps} steps")
+
+    @property
+    def verified_commit(self) -> Commit:
+        """Has only the number of finished rounds."""
+        return Commit(round=self._round_count, attempt="", parent_hash="", model_hash="")
+
+    def close(self) -> None:
+        """There is nothing to leave."""
+
+    def declare_classes(self, labels: Iterable[tuple[int, str]]) -> None:
+        """There is nobody to differ from."""
+
+    def wait_for_round(self) -> Round | None:
+        """See `ArrayWorker`."""
+        count = self._round_count
+        is_last = count + 1 == _RUN.rounds
+        return Round(count + 1, count, "", _RUN.local_steps, 0.0, is_last=is_last) if count < _RUN.rounds else None
+
+    def is_round_over(self, step_count: int) -> bool:
+        """See `ArrayWorker`."""
+        return step_count >= _RUN.local_steps
+
+    def finish_round(self, *arguments: Any, **options: Any) -> Outcome:
+        """Keeps the local model."""
+        self.arrays.committed.load_tensors(self.tensors)
+        self._round_count += 1
+        return Outcome(True)

@@ -1,0 +1,43 @@
+"""Unwraps what Accelerate's `prepare` returns. Its wrappers step the originals, which the worker then observes."""
+
+import sys
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import IterableDataset
+
+from pullpush.worker.torch.scheduler_parts import list_parts
+
+
+def _is_instance(value: object, module_name: str, class_name: str) -> bool:
+    module = sys.modules.get(f"accelerate.{module_name}")
+    return module is not None and isinstance(value, getattr(module, class_name))
+
+
+def unwrap_optimizer(optimizer: Any) -> Any:
+    """Returns the optimizer that takes the real steps: none during accumulation or after an overflow."""
+    while _is_instance(optimizer, "optimizer", "AcceleratedOptimizer"):
+        optimizer = optimizer.optimizer
+    return optimizer
+
+
+def unwrap_scheduler(scheduler: Any) -> Any:
+    """Returns the scheduler, which then counts each optimizer step once, whatever the number of ranks."""
+    if _is_instance(scheduler, "scheduler", "AcceleratedScheduler"):
+        scheduler.split_batches = True
+        scheduler = scheduler.scheduler
+    if isinstance(scheduler, LRScheduler):  # The Trainer creates it on the optimizer's wrapper.
+        for part in list_parts(scheduler):
+            if hasattr(part, "optimizer"):
+                part.optimizer = unwrap_optimizer(part.optimizer)
+    return scheduler
+
+
+def unwrap_loader(loader: Any) -> tuple[Any, Callable[[Any], Any] | None]:
+    """Returns a loader that can be positioned, and what moves its batches to the device. The wrapper reads ahead."""
+    if not _is_instance(loader, "data_loader", "DataLoaderShard") or isinstance(loader.dataset, IterableDataset):
+        return loader, None
+    move_batch = partial(sys.modules["accelerate.utils"].send_to_device, non_blocking=loader._non_blocking)
+    return loader.base_dataloader, loader.device and partial(move_batch, device=loader.device)

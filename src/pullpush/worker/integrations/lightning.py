@@ -1,0 +1,186 @@
+"""Makes `Trainer.fit` of Lightning a worker. See journal/frameworks.md."""
+
+import contextlib
+import math
+import sys
+from collections.abc import Callable
+from os import PathLike
+from typing import TYPE_CHECKING, Any
+
+import torch
+
+from pullpush.errors import ConfigError
+from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
+from pullpush.worker.integrations.patching import replace_attribute
+from pullpush.worker.torch.worker import Worker
+from pullpush.worker_status import record_config_errors, record_error
+
+# Lightning is published under two names, whose classes do not mix.
+if TYPE_CHECKING or "pytorch_lightning" not in sys.modules or "lightning.pytorch" in sys.modules:
+    from lightning.pytorch import Callback, LightningModule, Trainer, callbacks, loops, utilities
+else:
+    from pytorch_lightning import Callback, LightningModule, Trainer, callbacks, loops, utilities
+
+_REFUSED_CALLBACKS: dict[type, str] = {
+    callbacks.EarlyStopping: "follows one worker's metric; remove it, and export the best round",
+    callbacks.StochasticWeightAveraging: "replaces the scheduler; use WeightAveraging, or export an average of rounds",
+    callbacks.BaseFinetuning: "acts in one epoch, which a restarted worker skips; pass unfreeze={module: epoch}",
+    callbacks.Timer: "(or max_time) stops one worker alone; give the run a deadline with --finish-by",
+    callbacks.LearningRateFinder: "selects a rate for one worker alone; run it beforehand",
+    callbacks.BatchSizeFinder: "trains before the run; run it beforehand",
+    callbacks.ModelPruning: "prunes one worker's weights; prune before or after the run",
+}
+
+
+class LightningCallback(Callback):
+    """Divides the run into the trainer's `max_epochs`, and trains until it ends. `options` are those of `Worker`.
+
+    Without a launcher and a cluster file, it leaves the trainer as it is.
+    """
+
+    def __init__(self, cluster_file: str | PathLike[str] | None = None, **options: Any) -> None:
+        self.worker: Worker | None = None
+        """Exists from the start of training."""
+        self._cluster_file = cluster_file
+        self._options = options
+        self._patches = contextlib.ExitStack()
+        self._epoch_count = 0
+
+    @record_config_errors()
+    def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
+        """Gives `configure_optimizers` the run's steps as `estimated_stepping_batches`."""
+        if stage != "fit":
+            return
+        if is_alone(self._cluster_file):
+            return announce_training_alone("as its Trainer says")
+        _check_trainer(trainer, pl_module)
+        # On one device Lightning takes the launcher's RANK for its own, and would disable the loggers of workers >= 1.
+        utilities.rank_zero_only.rank = trainer.global_rank  # type: ignore[attr-defined]
+        run = load_worker_config(self._cluster_file).run
+        fit_loop = trainer.fit_loop
+        self._epoch_count = fit_loop.max_epochs = max(fit_loop.max_epochs or 1, 1)
+        fit_loop.min_epochs = fit_loop.epoch_loop.min_steps = None
+        fit_loop.epoch_loop.max_steps = run.rounds * run.local_steps
+        # Lightning computes this read-only property from the loader's length.
+        members = {"estimated_stepping_batches": run.rounds * run.local_steps}
+        self._patches.callback(setattr, trainer, "__class__", type(trainer))
+        trainer.__class__ = type(type(trainer).__name__, (type(trainer),), members)
+
+    def on_fit_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        """Removes the limit, because Lightning also counts steps that a scaler skips or that the worker repeats."""
+        if self._epoch_count:
+            trainer.fit_loop.epoch_loop.max_steps = -1
+
+    @record_config_errors()
+    def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        """Joins the run. Lightning has now restored any checkpoint."""
+        if not self._epoch_count:
+            return
+        options: Any = {"epochs": self._epoch_count} | _get_scheduler_options(trainer, pl_module) | self._options
+        self.worker = worker = Worker(pl_module, trainer.optimizers, self._cluster_file, **options)
+        self._patches.callback(worker.close)
+        fit_loop = trainer.fit_loop
+        for loop, name, method in (
+            (fit_loop.epoch_loop, "run", _run_epoch),
+            (fit_loop.epoch_loop, "advance", _train_batch),
+            (fit_loop, "on_advance_end", _finish_epoch),
+        ):
+            self._patches.enter_context(replace_attribute(loop, name, method, trainer, worker))
+        _select_loader(trainer, worker)
+        _begin_epoch(trainer, worker)
+
+    def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        """Leaves the run."""
+        self._patches.close()
+
+    def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
+        """Leaves the run."""
+        record_error(exception)
+        self._patches.close()
+
+
+class _Fetcher(loops.fetchers._DataFetcher):
+    """Takes each batch when Lightning needs it. Lightning's own fetcher reads ahead if a loader has no length."""
+
+    def __init__(self, worker: Worker) -> None:
+        super().__init__()
+        self._worker = worker
+
+    def __iter__(self) -> "_Fetcher":
+        return self
+
+    def __next__(self) -> Any:
+        if not self._worker.prepare_batch():
+            raise StopIteration
+        return self._worker.take_batch(), 0, 0
+
+
+def _begin_epoch(trainer: Trainer, worker: Worker) -> None:
+    epoch = worker.begin_epoch()
+    progress: Any = trainer.fit_loop.epoch_progress.current
+    progress.processed = progress.completed = (trainer.max_epochs or 0) if epoch is None else epoch
+
+
+def _select_loader(trainer: Trainer, worker: Worker) -> None:
+    loader: Any = trainer.train_dataloader
+    if trainer.fit_loop._combined_loader is None or trainer.fit_loop._combined_loader.flattened != [loader]:
+        raise ConfigError("train_dataloader returned a collection of loaders; return one, such as over a ConcatDataset")
+    worker.select_loader(loader, batches_per_step=trainer.accumulate_grad_batches)
+
+
+def _run_epoch(run: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
+    fetcher.teardown()  # Stops the loader's workers.
+    _select_loader(trainer, worker)  # Lightning may have reloaded it.
+    trainer.fit_loop.max_batches = math.inf
+    if trainer.val_check_interval == 1.0 and isinstance(trainer.val_check_interval, float):
+        trainer.val_check_batch = math.inf  # At the end of the epoch.
+    run(_Fetcher(worker))
+
+
+def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
+    """Synchronizes after all hooks of the batch, so that validation and checkpoints at an epoch's end see a commit."""
+    advance(fetcher)
+    if not worker.prepare_batch():
+        trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
+        trainer.should_stop |= worker.round is None
+
+
+def _finish_epoch(finish: Callable[[], None], trainer: Trainer, worker: Worker) -> None:
+    finish()
+    _begin_epoch(trainer, worker)
+
+
+def _check_trainer(trainer: Trainer, module: LightningModule) -> None:
+    for callback in trainer.callbacks:  # type: ignore[attr-defined]
+        for callback_class, reason in _REFUSED_CALLBACKS.items():
+            if isinstance(callback, callback_class):
+                raise ConfigError(f"the callback {type(callback).__name__} {reason}")
+    if not (trainer.limit_train_batches == 1.0 and isinstance(trainer.limit_train_batches, float)):
+        raise ConfigError(
+            "limit_train_batches, overfit_batches and fast_dev_run shorten an epoch, but the run's rounds decide its "
+            "length; remove them, and pass a Subset to train on fewer samples"
+        )
+    if utilities.signature_utils.is_param_in_hook_signature(module.training_step, "dataloader_iter", explicit=True):
+        raise ConfigError("training_step takes dataloader_iter, so no round could end between its batches")
+    if trainer.world_size > 1 and trainer.world_size != torch.distributed.get_world_size():
+        raise ConfigError(
+            f"the Trainer has {trainer.world_size} devices, but this worker is one process; start it with `torchrun "
+            f"--standalone --nproc-per-node {trainer.world_size}`, or pass devices=1"
+        )
+
+
+def _get_scheduler_options(trainer: Trainer, module: LightningModule) -> dict[str, Any]:
+    configs = trainer.lr_scheduler_configs
+    schedulers = [
+        [config.scheduler for config in configs if config.scheduler.optimizer is optimizer]
+        for optimizer in trainer.optimizers
+    ]
+    if any(config.frequency != 1 for config in configs) or any(len(own) > 1 for own in schedulers):
+        raise ConfigError(
+            "configure_optimizers must give each optimizer at most one scheduler, with a frequency of 1; combine "
+            "several in a SequentialLR or a ChainedScheduler"
+        )
+    options: dict[str, Any] = {"scheduler": [own[0] if own else None for own in schedulers]}
+    if configs and module.automatic_optimization:  # Otherwise the module's own calls show the unit.
+        options["scheduler_unit"] = configs[0].interval
+    return options

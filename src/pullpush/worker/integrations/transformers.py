@@ -1,0 +1,117 @@
+"""Makes `Trainer.train` of Hugging Face Transformers a worker. See journal/frameworks.md."""
+
+import contextlib
+import itertools
+import math
+from collections.abc import Callable
+from os import PathLike
+from typing import Any
+
+import transformers
+from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments
+
+from pullpush.errors import ConfigError
+from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
+from pullpush.worker.integrations.patching import replace_attribute
+from pullpush.worker.torch.worker import Worker
+from pullpush.worker_status import record_config_errors
+
+_UNLIMITED_STEP_COUNT = 2**40
+_REFUSED_ARGUMENTS = {
+    "load_best_model_at_end": "would replace the final model by one worker's choice; export the best round instead",
+    "auto_find_batch_size": "would start training again in the middle of the run; state the batch size",
+    "deepspeed": "is not supported; use DistributedDataParallel",
+    "fsdp": "is not supported; use DistributedDataParallel",
+}
+
+
+class TrainerCallback(transformers.TrainerCallback):
+    """Divides the run into `num_train_epochs`, and trains until it ends. `options` are those of `Worker`.
+
+    Use it as `trainer.add_callback(TrainerCallback(trainer))`. The trainer sizes its scheduler for the run's steps.
+    Without a launcher and a cluster file, it leaves the trainer as it is.
+    """
+
+    @record_config_errors()
+    def __init__(self, trainer: Trainer, cluster_file: str | PathLike[str] | None = None, **options: Any) -> None:
+        self.worker: Worker | None = None
+        """Exists from the start of training."""
+        self._trainer = trainer
+        self._cluster_file = cluster_file
+        self._options = options
+        self._patches = contextlib.ExitStack()
+        self._epoch_count = 0
+        if is_alone(cluster_file):
+            announce_training_alone("as its TrainingArguments say")
+            return
+        arguments = trainer.args
+        for name, reason in _REFUSED_ARGUMENTS.items():
+            if getattr(arguments, name):
+                raise ConfigError(f"{name} {reason}")
+        run = load_worker_config(cluster_file).run
+        self._epoch_count = 1 if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs)
+        arguments.max_steps = run.rounds * run.local_steps
+        for name, method in ("set_initial_training_values", self._compute_limits), ("_run_epoch", self._run_epoch):
+            self._patches.enter_context(replace_attribute(trainer, name, method))
+
+    @record_config_errors()
+    def on_train_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        """Joins the run. The trainer has now restored any checkpoint."""
+        if not self._epoch_count:
+            return
+        callbacks = self._trainer.callback_handler.callbacks
+        if any(isinstance(callback, transformers.EarlyStoppingCallback) for callback in callbacks):
+            raise ConfigError("EarlyStoppingCallback follows one worker's metric; remove it, and export the best round")
+        # The other callbacks must see a step's local model, before `on_step_end` synchronizes.
+        self._trainer.callback_handler.callbacks = sorted(callbacks, key=lambda callback: callback is self)
+        options = {"scheduler": objects["lr_scheduler"], "scheduler_unit": "step", "epochs": self._epoch_count}
+        self.worker = Worker(objects["model"], objects["optimizer"], self._cluster_file, **options | self._options)
+        self._patches.callback(self.worker.close)
+        self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
+        state.epoch = self.worker.begin_epoch() or 0
+
+    def on_step_begin(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        """Keeps the trainer from taking this step for the last, since it also counts steps that the worker does not."""
+        if self.worker:
+            state.max_steps = max(state.max_steps, state.global_step + 2)
+
+    def on_step_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        """Synchronizes. After the run, the trainer evaluates, saves and stops as it does at `max_steps`."""
+        if not (worker := self.worker):
+            return
+        control.should_epoch_stop = not worker.prepare_batch()
+        progress = worker.round.schedule_round / worker.config.run.rounds if worker.round else 1
+        state.epoch = progress * self._epoch_count
+        if worker.round is None:
+            state.max_steps = state.global_step
+            transformers.DefaultFlowCallback().on_step_end(args, state, control)
+
+    def on_train_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **objects: Any
+    ) -> None:
+        """Leaves the run."""
+        self._patches.close()
+
+    def _compute_limits(self, compute: Callable[..., Any], *arguments: Any) -> tuple[Any, ...]:
+        """An epoch has no length in steps, so a checkpoint's `global_step` skips none."""
+        return self._epoch_count, _UNLIMITED_STEP_COUNT, *compute(*arguments)[2:]
+
+    def _run_epoch(self, run_epoch: Callable[..., None], **options: Any) -> None:
+        worker = self.worker
+        assert worker is not None
+        if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
+            self._trainer.control.should_training_stop = True
+            return
+        options |= {
+            "epoch": epoch,
+            "train_dataloader": (worker.take_batch() for _ in itertools.count()),
+            "steps_in_epoch": _UNLIMITED_STEP_COUNT,
+            "resume_from_checkpoint": None,
+        }
+        run_epoch(**options)

@@ -1,0 +1,38 @@
+"""The units in which a script counts a run. An epoch is an equal part of the rounds: see journal/frameworks.md."""
+
+from typing import Literal, NamedTuple, Self
+
+from pullpush.config import RunSettings
+from pullpush.errors import ConfigError
+
+SchedulerUnit = Literal["round", "step", "epoch"]
+
+
+class RunLength(NamedTuple):
+    """`epochs` is None for a loop without epochs."""
+
+    rounds: int
+    local_steps: int
+    epochs: int | None = None
+
+    @classmethod
+    def from_settings(cls, run: RunSettings, epochs: int | None) -> Self:
+        """Raises ConfigError unless `epochs` is None or a positive integer."""
+        if epochs is not None and (not isinstance(epochs, int) or epochs < 1):
+            raise ConfigError(f"epochs = {epochs!r}; expected a positive integer")
+        return cls(run.rounds, run.local_steps, epochs)
+
+    @property
+    def coarse_unit(self) -> SchedulerUnit:
+        """What the script counts unless it counts steps."""
+        return "epoch" if self.epochs else "round"
+
+    def count(self, unit: SchedulerUnit | None) -> int:
+        """Returns the length of the run in `unit`, by default the coarse one."""
+        return self.locate(self.rounds, unit)
+
+    def locate(self, schedule_round: int, unit: SchedulerUnit | None) -> int:
+        """Returns the units that are complete after `schedule_round` rounds."""
+        if unit == "step":
+            return schedule_round * self.local_steps
+        return schedule_round if unit == "round" or not self.epochs else schedule_round * self.epochs // self.rounds

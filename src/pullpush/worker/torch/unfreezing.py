@@ -1,0 +1,42 @@
+"""Unfreezes parts of a model at a point of the run, which a restarted worker finds without its predecessor."""
+
+import contextlib
+from collections.abc import Iterable, Iterator, Mapping
+
+from torch import Tensor, nn
+
+from pullpush.errors import ConfigError
+from pullpush.worker.torch.run_length import RunLength
+
+
+class Unfreezing:
+    """`starts` has each module's first epoch, or in a loop without epochs its number of frozen rounds."""
+
+    def __init__(self, starts: Mapping[nn.Module, int], optimized: Iterable[Tensor], run_length: RunLength) -> None:
+        self._run_length = run_length
+        length, unit = run_length.count(None), run_length.coarse_unit
+        self._starts = [(parameter, start) for module, start in starts.items() for parameter in module.parameters()]
+        self.parameters: list[Tensor] = [parameter for parameter, _ in self._starts]
+        optimized_ids = set(map(id, optimized))
+        for module, start in starts.items():
+            name = type(module).__name__
+            if not isinstance(start, int) or not 0 <= start < length:
+                raise ConfigError(f"unfreeze: the {name} starts at {start!r}, but the {unit}s are 0 to {length - 1}")
+            if any(id(parameter) not in optimized_ids for parameter in module.parameters()):
+                raise ConfigError(
+                    f"unfreeze: the optimizer lacks a parameter of the {name}; give it these parameters from the "
+                    "start, since it skips them while they are frozen"
+                )
+
+    @contextlib.contextmanager
+    def mark_trainable(self) -> Iterator[None]:
+        """Within it, the parameters are described as the run stores them. Afterwards they are as in round 1."""
+        for parameter in self.parameters:
+            parameter.requires_grad_(True)
+        yield
+        self.begin_round(0)
+
+    def begin_round(self, schedule_round: int) -> None:
+        """Freezes the parameters whose start is still ahead, and unfreezes the others."""
+        for parameter, start in self._starts:
+            parameter.requires_grad_(self._run_length.locate(schedule_round, None) >= start)
