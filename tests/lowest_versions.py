@@ -8,7 +8,7 @@ from packaging.requirements import Requirement
 
 def list_lowest_versions():
     project = tomllib.loads((Path(__file__).parent.parent / "pyproject.toml").read_text())["project"]
-    for requirement in map(Requirement, project["dependencies"]):
+    for requirement in map(Requirement, project["dependencies"] + project["optional-dependencies"]["train"]):
         (bound,) = (specifier.version for specifier in requirement.specifier if specifier.operator == ">=")
         if requirement.name != "torch":  # The Makefile chooses it, since PyPI has only builds of several GB.
             yield f"{requirement.name}=={bound}"

@@ -2,10 +2,11 @@
 
 import atexit
 import importlib
+import os
 from typing import TYPE_CHECKING, Any
 
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RunFailedError, UnavailableError
-from pullpush.worker_status import record_exit
+from pullpush.worker_status import CPU_VARIABLE, record_exit
 
 if TYPE_CHECKING:
     from pullpush.client import Client
@@ -34,6 +35,8 @@ __all__ = [
 ]
 
 atexit.register(record_exit)
+if CPU_VARIABLE in os.environ:  # Now, because a script moves its model before it constructs its Worker.
+    importlib.import_module("pullpush.worker.torch.cpu_stand_in").redirect_cuda()
 
 # Imported on first use, so that servers and the client never load torch.
 _MODULES = {

@@ -192,7 +192,7 @@ class Config:
         except OSError as error:
             raise ConfigError(f"{path}: {error.strerror}") from None
         except msgspec.ValidationError as error:
-            raise ConfigError(f"{path}: {_explain_validation_error(str(error))}") from None
+            raise ConfigError(f"{path}: {explain_validation_error(str(error))}") from None
         except UnicodeDecodeError as error:
             raise ConfigError(f"{path}: not UTF-8 ({error}); save it in that encoding") from None
         except tomllib.TOMLDecodeError as error:
@@ -405,7 +405,8 @@ def _quote_invalid_line(text: str, message: str) -> str:
     return f": {line[:100]!a}"
 
 
-def _explain_validation_error(message: str) -> str:
+def explain_validation_error(message: str) -> str:
+    """Returns msgspec's `message` about a cluster file, with advice."""
     message = message.replace("`$.", "`").replace("Object contains ", "").replace("Object missing", "missing")
     if unknown := re.search(r"unknown field `(.*?)`(?: - at `(\w+))?", message):
         tables = {"run": RunSettings, "algorithm": AlgorithmSettings, "servers": ServerSpec, "workers": WorkerGroup}

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from pullpush.errors import ConfigError, EmptyShardError
 
+CPU_VARIABLE = "PULLPUSH_CAPTURE_ON_CPU"
 STATUS_FILE_VARIABLE = "PULLPUSH_STATUS_FILE"
 TOKEN_VARIABLE = "PULLPUSH_PROCESS_TOKEN"
 """Marks the descendants of one start, which an orphan keeps after it has left the process tree and the group."""

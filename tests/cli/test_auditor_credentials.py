@@ -8,6 +8,7 @@ from pullpush.errors import ConfigError
 from pullpush.launcher.deploy.bundles import list_bundles
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.transport.credentials import AUDIT_SECRET_FILE, Identity, create_tls_context, read_audit_secret
+from tests.cli.commands import SCRIPT, run_pullpush
 
 AUDITOR = AuditorSpec(name="auditor-0", host="audit", port=7400)
 
@@ -51,3 +52,36 @@ def test_local_cluster_certifies_its_auditors_and_detects_a_truncated_secret(tmp
     path.write_bytes(path.read_bytes()[:40])
     with pytest.raises(ConfigError, match="is damaged"):
         read_audit_secret(config)
+
+
+HOSTS = "--servers", "a=server-a", "--workers", "a=gpu-a", "--workers", "b=gpu-b", "--rounds", 3
+
+
+def test_init_gives_auditors_the_rule_a_free_port_and_a_bundle(tmp_path):
+    output = run_pullpush("init", tmp_path, *HOSTS, "--auditors", "a=server-a", "--auditors", "b=audit", "--", *SCRIPT)
+    assert "pullpush auditor cluster.toml" in output.stdout
+    config = Config.load(tmp_path / "bundles" / "audit" / "cluster.toml")
+    assert config.algorithm.rule == "audited"
+    assert [(spec.host, spec.port, spec.site) for spec in config.auditors.values()] == [
+        ("server-a", 7405, "a"),
+        ("audit", 7400, "b"),
+    ]
+    assert (config.credentials_directory / "auditor-auditor-1.pem").exists()
+    run_pullpush("init", tmp_path / "next", "--template", tmp_path / "cluster.toml", "--", *SCRIPT)
+    assert Config.load(tmp_path / "next" / "cluster.toml").auditors == config.auditors
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--auditors", "a=audit"], 'no auditor can read the shards of site "b"'),
+        (["--auditors", "all=gpu-b"], "cannot be trusted"),
+        (["--auditors", "all=audit", "--auditors", "c=other"], "has no workers to audit"),
+        (["--auditors", "all=audit", "--rule", "mean"], "uses no auditors"),
+        (["--auditors", "all=server-a", "--set", "auditors.0.port=7400"], "already in use"),
+        (["--rule", "audited"], "needs auditors"),
+    ],
+)
+def test_init_refuses_auditors_that_cannot_work_and_writes_nothing(tmp_path, options, message):
+    assert message in run_pullpush("init", tmp_path, *HOSTS, *options, "--", *SCRIPT, expected_code=2).stderr
+    assert not list(tmp_path.iterdir())

@@ -10,10 +10,8 @@ from pathlib import Path
 import torch
 
 from harness.torch_training import create_batches, create_classifier, run_workers, start_cluster, take_step
-from pullpush import Client, Worker
+from pullpush import Worker, evaluate_commits
 from pullpush.cli.inspect_commands import archive
-from pullpush.inspection.evaluator import evaluate_record
-from pullpush.inspection.run_files import RunFiles
 
 ATTACKER = 0
 ABSENT_WORKER = 11
@@ -48,10 +46,7 @@ def main():
         start_cluster(Path(directory), create_model(), **options) as cluster,
     ):
         run_workers(train_worker, ABSENT_WORKER)
-        with Client(cluster.config.path) as client:
-            for record in client.get_records():
-                evaluation = evaluate_record(client, record, create_model(), create_batches(1000))
-                RunFiles.locate(directory).append_evaluations([evaluation])
+        list(evaluate_commits(create_model(), create_batches(1000), directory))
         archive(cluster.config.path, Path(sys.argv[1]))
 
 

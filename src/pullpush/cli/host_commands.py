@@ -6,7 +6,6 @@ from typing import Annotated
 
 import typer
 
-from pullpush.algorithm.settings import Rule
 from pullpush.cli.options import (
     AllowEarlyExit,
     AsJson,
@@ -17,6 +16,8 @@ from pullpush.cli.options import (
     InitialModel,
     Quorum,
     Resume,
+    RuleOption,
+    Settings,
     StepTimeoutSeconds,
     create_path_option,
     print_result,
@@ -33,17 +34,19 @@ def init(
     servers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's server hosts.")] = None,
     workers: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's worker hosts.")] = None,
     spares: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's spare worker hosts.")] = None,
+    auditors: Annotated[HostLists, typer.Option(metavar="SITE=HOST,...", help="A site's auditor hosts.")] = None,
     workers_per_host: Annotated[int | None, typer.Option(min=1, max=MAX_WORKER_COUNT, help="By default 1.")] = None,
     first_port: Annotated[int | None, typer.Option(min=1, max=65000, help="On each host; by default 7400.")] = None,
     rounds: Annotated[int | None, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")] = None,
     local_steps: Annotated[int | None, typer.Option(min=1, max=10**9, help="By default 500.")] = None,
     quorum: Quorum = None,
-    rule: Annotated[Rule | None, typer.Option(help="By default spectral.")] = None,
+    rule: RuleOption = None,
     seed: Annotated[int | None, typer.Option(min=0, max=2**32 - 1, help="Of the data order; by default 0.")] = None,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     batch_norm_start: BatchNormStart = None,
     template: Annotated[Path | None, create_path_option("An earlier run's cluster file to take the rest from.")] = None,
+    settings: Settings = None,
     resume: Resume = False,
     as_json: AsJson = False,
 ) -> None:
@@ -52,6 +55,7 @@ def init(
     from pullpush.launcher.deploy.cluster_plan import ClusterPlan
     from pullpush.launcher.deploy.file_submission import submit_cluster_file
     from pullpush.launcher.initial_model import prepare_initial_model
+    from pullpush.launcher.overrides import parse_overrides
 
     plan = ClusterPlan(
         servers,
@@ -66,6 +70,8 @@ def init(
         template,
         seed=seed,
         spares=spares,
+        auditors=auditors,
+        overrides=parse_overrides(settings),
         batch_norm_start=batch_norm_start,
     )
     config = plan.write_or_load(cluster_file)
@@ -93,6 +99,8 @@ def init(
         "  pullpush server cluster.toml                        (server hosts)",
         "  pullpush workers cluster.toml -- python train.py    (worker hosts)",
     ]
+    if config.auditors:
+        lines.append("  pullpush auditor cluster.toml -- python train.py    (auditor hosts)")
     if submission.membership:
         lines.append("The run has applied this file; only a host that is new or gains a process needs its bundle")
     elif submission.is_edit:
@@ -114,13 +122,18 @@ def init(
 
 def check(
     cluster_file: ClusterFilePath,
+    command: Annotated[list[str] | None, typer.Argument(metavar="[-- COMMAND...]", help="Is replayed.")] = None,
+    offline: Annotated[bool, typer.Option("--offline", help="Check only what needs no server.")] = False,
     wait_seconds: Annotated[int, typer.Option(min=0, help="How long to wait for servers that are starting.")] = 0,
     as_json: AsJson = False,
 ) -> None:
-    """Check placement, certificates, reachability, link rates and disk space. Exits with 1 if there is an error."""
-    from pullpush.launcher.deploy.preflight import run_checks
+    """Check placement, certificates, links, disk space and that the script replays. Exits with 1 for an error."""
+    from pullpush.cli.audit_check import check_audits
+    from pullpush.launcher.deploy.preflight import run_checks, run_offline_checks
 
-    findings = run_checks(Config.load(cluster_file), wait_seconds)
+    config = Config.load(cluster_file)
+    audit_findings = check_audits(config, command or [])  # It forks, so it precedes the client's threads.
+    findings = (run_offline_checks(config) if offline else run_checks(config, wait_seconds)) + audit_findings
     has_error = any(finding.level == "error" for finding in findings)
     text = "\n".join(f"{finding.level:<8} {finding.topic:<13} {finding.message}" for finding in findings)
     print_result(as_json, {"passed": not has_error, "findings": findings}, text)
@@ -149,8 +162,15 @@ def workers(
     run_workers(Config.load(cluster_file), host, command, policy)
 
 
+def auditor(cluster_file: ClusterFilePath, command: Command, host: Host = None) -> None:
+    """Replay the workers' rounds with the training command, until the run ends. An auditor that dies is restarted."""
+    from pullpush.launcher.deploy.host import run_auditors
+
+    run_auditors(Config.load(cluster_file), host, command)
+
+
 def stop(cluster_file: ClusterFilePath, host: Host = None, as_json: AsJson = False) -> None:
-    """Stop this host's `server` and `workers`, and wait until they have exited. Their data stays."""
+    """Stop this host's `server`, `workers` and `auditor`, and wait until they have exited. Their data stays."""
     from pullpush.launcher.deploy.host import stop_host
 
     names = stop_host(Config.load(cluster_file), host)

@@ -50,7 +50,7 @@ def log(
     follow: Annotated[bool, typer.Option("--follow", "-f", help="Wait for new commits until the run ends.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Print one line per commit, with the workers that were filtered, down-weighted or refused."""
+    """Print one line per commit, with the workers that were filtered, down-weighted, refused or audited."""
     from pullpush.inspection.summary import describe_record
 
     with _open_run(run) as (client, _):
@@ -62,6 +62,7 @@ def export(
     run: RunPath = _DEFAULT_RUN,
     output: Output = Path("model.safetensors"),
     round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the head.")] = None,
+    best: Annotated[bool, typer.Option("--best", help="The round with the best evaluation.")] = False,
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
@@ -69,8 +70,11 @@ def export(
     from pullpush.inspection.promotion import Gate
 
     with _open_run(run) as (client, files), _explain_write_errors(output):
+        if best and round_number is not None:
+            raise ConfigError("give --best or --round, not both")
         if round_number is None:
-            round_number = Gate(client, files).check_export()
+            gate = Gate(client, files)
+            round_number = gate.find_best_round() if best else gate.check_export()
         record = client.export(output, round_number, overwrite=overwrite)
     _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
 
@@ -122,6 +126,20 @@ def revoke(run: RunPath, workers: WorkerTargets, as_json: AsJson = False) -> Non
         hosts = client.revoke(*_parse_targets(workers))
     indices = sorted(index for indices in hosts.values() for index in indices)
     print_result(as_json, {"revoked": indices, "hosts": hosts}, f"Revoked: {format_hosts(hosts)}")
+
+
+def pardon(
+    run: RunPath,
+    workers: Annotated[list[int], typer.Argument(metavar="INDEX...", help="Convicted worker indices.")],
+    as_json: AsJson = False,
+) -> None:
+    """Withdraw these workers' convictions, after you have removed a difference between their hosts and the auditors."""
+    from pullpush.inspection.audits import format_indices
+
+    indices = sorted(set(workers))
+    with _open_run(run) as (client, _):
+        client.pardon(*indices)
+    print_result(as_json, {"pardoned": indices}, f"Pardoned: {format_indices(indices)}")
 
 
 def drain(
@@ -216,7 +234,10 @@ def _print_commit(as_json: bool, record: "Record", text: str, **fields: str) -> 
 
 
 def _format_record(record: "Record") -> str:
+    from pullpush.inspection.audits import describe_audit_event
+
     remarks = {
+        "metrics": [f"{name} {summary.median:.4g}" for name, summary in record.metrics.items()],
         "filtered": [f"#{worker}" for worker in record.filtered],
         "under half weight": [
             f"#{contribution.worker}" for contribution in record.sealed if 0 < contribution.trust < 0.5
@@ -227,6 +248,8 @@ def _format_record(record: "Record") -> str:
             if contribution.lowest_trust is not None and contribution.lowest_trust < 0.5 <= contribution.trust
         ],
         "refused": [f"#{worker} ({reason})" for worker, reason in sorted(record.refusals.items())],
+        "verified": [f"#{event.worker}" for event in record.audit_events if event.verdict == "passed"],
+        "audit": [describe_audit_event(event) for event in record.audit_events if event.verdict != "passed"],
     }
     timestamp = datetime.fromtimestamp(record.committed_at).isoformat(" ", "seconds")
     parts = [

@@ -14,10 +14,11 @@ from typing import Annotated
 import typer
 
 from pullpush.cli import host_commands, inspect_commands, run_commands
-from pullpush.errors import PullPushError
+from pullpush.errors import ConfigError, PullPushError
 from pullpush.exit_codes import get_exit_code
 
 _EXIT_TIMEOUT_SECONDS = 8
+_EXTRAS = {"torch": "train", "matplotlib": "train", "tensorboard": "tensorboard"}
 
 app = typer.Typer(
     help="Local SGD with pull-push consensus, robust aggregation and replicated, ordered commits.",
@@ -36,12 +37,16 @@ for function in (
     host_commands.check,
     host_commands.server,
     host_commands.workers,
+    host_commands.auditor,
     run_commands.wait,
     host_commands.stop,
     host_commands.reset_etcd,
 ):
     app.command(rich_help_panel="Deploy")(function)
-for name in ("status", "log", "export", "verify", "report", "metrics", "archive", "revoke", "drain", "retry", "resume"):
+for name in (
+    *("status", "log", "export", "verify", "report", "metrics", "archive"),
+    *("revoke", "pardon", "drain", "retry", "resume"),
+):
     app.command(rich_help_panel="Inspect and operate")(getattr(inspect_commands, name))
 
 
@@ -80,3 +85,8 @@ def main() -> None:
     except (PullPushError, OSError) as error:
         print(f"pullpush: {error}", file=sys.stderr)
         sys.exit(get_exit_code(error))
+    except ModuleNotFoundError as error:
+        if not (extra := _EXTRAS.get(package := (error.name or "").partition(".")[0])):
+            raise
+        print(f"pullpush: this command needs {package}; run `pip install '.[{extra}]'` in a clone", file=sys.stderr)
+        sys.exit(get_exit_code(ConfigError()))

@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 import typer
 
+from pullpush.algorithm.settings import Rule
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.paths import parse_path
 
@@ -56,6 +57,11 @@ StepTimeoutSeconds = Annotated[
         help="Restart a worker whose loop takes no step for this long. By default 1800 plus run.pause_seconds.",
     ),
 ]
+Settings = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Any key of the cluster file, such as algorithm.push=0.1."),
+]
+RuleOption = Annotated[Rule | None, typer.Option(help="By default spectral, or audited if there are auditors.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 

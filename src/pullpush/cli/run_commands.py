@@ -1,5 +1,6 @@
 """The commands that carry a run to its end: `demo`, `run` and `wait`. Each imports what it needs, to start quickly."""
 
+import contextlib
 import math
 import sys
 from pathlib import Path
@@ -7,7 +8,6 @@ from typing import Annotated, Any
 
 import typer
 
-from pullpush.algorithm.settings import Rule
 from pullpush.cli.options import (
     AllowEarlyExit,
     AsJson,
@@ -18,12 +18,15 @@ from pullpush.cli.options import (
     InitialModel,
     Quorum,
     Resume,
+    RuleOption,
+    Settings,
     StepTimeoutSeconds,
     create_path_option,
     print_result,
 )
 from pullpush.config import MAX_WORKER_COUNT
 from pullpush.errors import ConfigError
+from pullpush.inspection.audits import format_indices
 from pullpush.inspection.outcome import check_run_outcome
 
 
@@ -34,11 +37,11 @@ def _refuse_nan(value: float | None) -> float | None:
 
 
 Workers = Annotated[int, typer.Option(min=1, max=MAX_WORKER_COUNT, help="Worker processes.")]
-Spares = Annotated[int, typer.Option(min=0, max=MAX_WORKER_COUNT, help="Spares, for revoked or failed workers.")]
+Spares = Annotated[int | None, typer.Option(min=0, max=MAX_WORKER_COUNT, help="For convicted or failed workers.")]
+Auditors = Annotated[int | None, typer.Option(min=0, max=256, help="Processes that replay the workers' rounds.")]
 Sites = Annotated[int | None, typer.Option(min=1, help="Sites, each with an aggregator.")]
 Rounds = Annotated[int, typer.Option(min=1, max=10**7, help="Rounds in the schedule.")]
 LocalSteps = Annotated[int, typer.Option(min=1, max=10**9, help="Optimizer steps per round (H).")]
-RuleOption = Annotated[Rule, typer.Option(help="The aggregation rule.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**32 - 1, help="Of the data order and the demo's task.")]
 UseEtcd = Annotated[bool | None, typer.Option("--etcd/--no-etcd", help="By default etcd if it is on PATH.")]
 OutputDirectory = Annotated[Path | None, create_path_option("By default a new or unfinished run in runs/.")]
@@ -56,13 +59,14 @@ _DEMO_SITE_COUNT = 4
 def demo(
     workers: Workers = 20,
     sites: Sites = None,
-    spares: Spares = 0,
+    auditors: Auditors = None,
+    spares: Spares = None,
     rounds: Rounds = 30,
     local_steps: LocalSteps = 500,
     quorum: Quorum = None,
-    rule: RuleOption = "spectral",
+    rule: RuleOption = None,
     task: Annotated[
-        str, typer.Option(help="mlp, cnn, mixture, long-tail, minority, site-class or missing-class.")
+        str, typer.Option(help="mlp, cnn, resnet, mixture, long-tail, minority, site-class or missing-class.")
     ] = "mlp",
     byzantine: Annotated[float, typer.Option(min=0, max=1, help="The fraction of workers that attack.")] = 0.0,
     attack: Annotated[str, typer.Option(help="sign-flip, scale, noise, label-flip and others.")] = "sign-flip",
@@ -71,17 +75,21 @@ def demo(
     initial_model: InitialModel = None,
     batch_norm_start: BatchNormStart = None,
     etcd: UseEtcd = None,
+    settings: Settings = None,
     output_directory: OutputDirectory = None,
     as_json: AsJson = False,
 ) -> None:
     """Train a built-in task on a local cluster of real processes, with stragglers and optional attackers."""
     from pullpush.demo.run import run_demo
     from pullpush.launcher.local.local_options import LocalOptions
+    from pullpush.launcher.overrides import parse_overrides
 
     options = LocalOptions(
         command_name="demo",
         worker_count=workers,
+        auditor_count=auditors,
         spare_count=spares,
+        overrides=parse_overrides(settings),
         site_count=sites or min(workers, _DEMO_SITE_COUNT),
         rounds=rounds,
         local_steps=local_steps,
@@ -96,23 +104,26 @@ def demo(
         output_directory=output_directory,
         gate={"mode": "off"},  # The demo also shows how an attack ruins a model.
     )
-    _print_summary(run_demo(options, task, byzantine, attack), options.directory, as_json)
+    summary, directory = run_demo(options, task, byzantine, attack)
+    _print_summary(summary, directory, as_json)
 
 
 def run(
     command: Command,
     workers: Workers = 4,
     sites: Sites = None,
-    spares: Spares = 0,
+    auditors: Auditors = None,
+    spares: Spares = None,
     rounds: Rounds = 20,
     local_steps: LocalSteps = 500,
     quorum: Quorum = None,
-    rule: RuleOption = "spectral",
+    rule: RuleOption = None,
     seed: Seed = 0,
     finish_by: FinishBy = None,
     initial_model: InitialModel = None,
     batch_norm_start: BatchNormStart = None,
     etcd: UseEtcd = None,
+    settings: Settings = None,
     output_directory: OutputDirectory = None,
     pause_seconds: PauseSeconds = None,
     evaluator: Evaluator = None,
@@ -127,6 +138,7 @@ def run(
     from pullpush.launcher.evaluator_process import parse_evaluator_command
     from pullpush.launcher.local.local_options import LocalOptions
     from pullpush.launcher.local.script_run import run_script
+    from pullpush.launcher.overrides import parse_overrides
     from pullpush.launcher.script_monitor import ScriptPolicy
 
     evaluator_command = parse_evaluator_command(evaluator)
@@ -136,7 +148,9 @@ def run(
     options = LocalOptions(
         command_name="run",
         worker_count=workers,
+        auditor_count=auditors,
         spare_count=spares,
+        overrides=parse_overrides(settings),
         site_count=sites or 1,
         rounds=rounds,
         local_steps=local_steps,
@@ -159,12 +173,25 @@ def run(
         raise result.script_error
 
 
-def wait(cluster_file: ClusterFilePath, evaluator: Evaluator = None, as_json: AsJson = False) -> None:
+def wait(
+    cluster_file: ClusterFilePath,
+    evaluator: Evaluator = None,
+    tensorboard: Annotated[Path | None, create_path_option("A directory for the training metrics.")] = None,
+    as_json: AsJson = False,
+) -> None:
     """Follow a deployed run to its end, and write the model and the summary beside the cluster file."""
     from pullpush.launcher.deploy.wait import wait_for_run
     from pullpush.launcher.evaluator_process import parse_evaluator_command
 
-    _print_summary(wait_for_run(cluster_file, parse_evaluator_command(evaluator)), cluster_file.parent, as_json)
+    evaluator_command = parse_evaluator_command(evaluator)
+    if tensorboard:
+        from pullpush.inspection.tensorboard_log import TensorBoardLog
+
+        with contextlib.closing(TensorBoardLog(tensorboard)) as log:
+            summary = wait_for_run(cluster_file, evaluator_command, log.write_record)
+    else:
+        summary = wait_for_run(cluster_file, evaluator_command)
+    _print_summary(summary, cluster_file.parent, as_json)
 
 
 def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> None:
@@ -179,6 +206,9 @@ def _print_summary(summary: dict[str, Any], directory: Path, as_json: bool) -> N
     lines = [figures, f"Model:  {directory / summary['model_file']}", f"Hash:   {summary['model_hash']}"]
     if summary["gate"]["state"] != "unchecked":
         lines.append(f"Gate:   {summary['gate']['state']}: {summary['gate']['reason']}")
+    if counts := summary.get("audit_verdicts"):
+        convicted = f"; convicted {format_indices(indices)}" if (indices := summary["convicted_workers"]) else ""
+        lines.append(f"Audits: {counts.get('passed', 0)} passed{convicted}")
     if "report" in summary:
         lines.append(f"Report: {summary['report']}")
     print_result(as_json, summary | {"output_directory": str(directory)}, "\n".join(lines))

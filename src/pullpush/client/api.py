@@ -313,6 +313,14 @@ class Client:
         record_revocations(transport.config, hosts)
         return {host: roster.host_indices.get(host, []) for host in sorted(hosts)}
 
+    def pardon(self, *indices: int) -> None:
+        """Withdraws the convictions of worker indices. Raises ConfigError, and pardons none, if one has none."""
+        transport, workers = self._reader.get_transport(), set(map(operator.index, indices))
+        try:
+            self._reader.run_read(lambda _: call_leader(transport, routes.PARDON, workers), refresh=False)
+        except RefusedError as error:
+            raise ConfigError(error.detail) from None
+
     def drain(self, *targets: int | str, undo: bool = False) -> list[int]:
         """Takes worker indices, or all those of a host, out of use and out of the default quorum. Returns them.
 

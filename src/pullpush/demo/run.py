@@ -1,19 +1,24 @@
 """`pullpush demo`: a local run whose workers train a built-in task."""
 
+import dataclasses
 import math
 import sys
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.client import Client
 from pullpush.config import Config, get_worker_name
 from pullpush.demo.attacks import ATTACK_NAMES
 from pullpush.demo.tasks import TASKS, create_task
 from pullpush.demo.training import Scenario
 from pullpush.errors import ConfigError
+from pullpush.inspection.console import print_message
 from pullpush.inspection.report import write_report
 from pullpush.inspection.run_files import RunFiles
+from pullpush.launcher.auditors import AUDITED_RULE
 from pullpush.launcher.local.local_options import LocalOptions
 from pullpush.launcher.local.local_run import LocalRun
 from pullpush.launcher.processes import ManagedProcess
@@ -23,9 +28,29 @@ from pullpush.storage.model_file import conform_tensors, load_model, save_model
 from pullpush.transport.credentials import HOST_VARIABLE
 from pullpush.worker.torch.tensors import convert_to_arrays, describe_tensors, get_tensors
 
+_MIN_AUDITOR_COUNT = 2
+_WORKERS_PER_AUDITOR = 25
 
-def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, attack: str) -> dict[str, Any]:
-    """Runs or resumes the demo, writes its report and returns its summary."""
+
+def add_default_defenses(options: LocalOptions, attacker_count: int) -> LocalOptions:
+    """Returns `options` with auditors and a spare per attacker, unless they state other counts or another rule."""
+    if not attacker_count or options.auditor_count == 0 or options.rule not in (None, AUDITED_RULE):
+        return options
+    limit = max(AlgorithmSettings().get_byzantine_count(options.worker_count), 1)
+    if attacker_count > limit and not (options.auditor_count or options.rule):
+        print_message(f"More than {limit} convictions pause a run, so {attacker_count} attackers meet only the filter")
+        return options
+    return dataclasses.replace(
+        options,
+        default_auditor_count=max(options.worker_count // _WORKERS_PER_AUDITOR, _MIN_AUDITOR_COUNT),
+        spare_count=attacker_count if options.spare_count is None else options.spare_count,
+    )
+
+
+def run_demo(
+    options: LocalOptions, task_name: str, byzantine_fraction: float, attack: str
+) -> tuple[dict[str, Any], Path]:
+    """Runs or resumes the demo and writes its report. Returns its summary and its output directory."""
     for option, value, names in (("--task", task_name, TASKS), ("--attack", attack, ATTACK_NAMES)):
         if value not in names:
             raise ConfigError(f"{option} {value} is unknown; use one of {', '.join(names)}")
@@ -63,8 +88,13 @@ def run_demo(options: LocalOptions, task_name: str, byzantine_fraction: float, a
             )
 
         policy = ScriptPolicy(allow_early_exit=True)  # The forks share one status file.
-        summary = run.execute([fleet], create_spare, policy, {"attackers": list(range(attacker_count))}).summary
+        auditors = [
+            ManagedProcess(name, [*command, name], run.cluster.log_directory / f"{name}.log", environment)
+            for name in run.config.auditors
+        ]
+        fields = {"attackers": list(range(attacker_count))}
+        summary = run.execute([fleet], create_spare, policy, fields, auditor_processes=auditors).summary
         report_path = options.directory / "report.html"
         with Client(run.config) as client:
             write_report(client, RunFiles.locate(path), report_path)
-    return summary | {"report": str(report_path)}
+    return summary | {"report": str(report_path)}, options.directory

@@ -2,8 +2,10 @@
 
 import base64
 import io
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 import matplotlib
 import numpy as np
@@ -13,6 +15,7 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter
 
 from pullpush.inspection.evaluation import Evaluation
 from pullpush.inspection.run_statistics import RunStatistics
+from pullpush.protocol.training_metrics import MAX_METRIC_COUNT, MetricSummary
 
 _BLUE = "#2563eb"
 _ORANGE = "#ea580c"
@@ -38,12 +41,20 @@ def draw_charts(statistics: RunStatistics, evaluations: list[Evaluation]) -> lis
     def add_chart(title: str, caption: str, draw: Callable[[Axes], None], is_wide: bool = False) -> None:
         charts.append(Chart(title, caption, _render_image(draw, is_wide), is_wide))
 
-    if evaluations:
+    for name in evaluations[-1].metrics if evaluations else ():
+        points = {entry.round: value for entry in evaluations if (value := entry.metrics.get(name)) is not None}
+        add_chart(f"Held-out {name}", "Of the committed model.", partial(_draw_line, points=points))
+    if evaluations and evaluations[-1].accuracy is not None:
         last = evaluations[-1]
         add_chart("Held-out accuracy", "Of the committed model.", lambda axes: _draw_accuracy(axes, evaluations))
         if last.class_accuracies:
             caption = f"At round {last.round}. Gray: no held-out samples."
             add_chart("Accuracy per class", caption, lambda axes: _draw_classes(axes, last))
+    name_counts = Counter(name for record in statistics.rounds for name in record.metrics)
+    for name, _ in name_counts.most_common(MAX_METRIC_COUNT):
+        summaries = {record.round: record.metrics[name] for record in statistics.rounds if name in record.metrics}
+        caption = "The median of the workers' means over a round."
+        add_chart(f"Training {name}", caption, partial(_draw_training_metric, summaries=summaries))
     if statistics.timings:
         caption = "Collect is local training and upload. Other is time without a leader, or whose timings were lost."
         add_chart("Time per round", caption, lambda axes: _draw_phases(axes, statistics))
@@ -55,6 +66,8 @@ def draw_charts(statistics: RunStatistics, evaluations: list[Evaluation]) -> lis
         caption = "A commit needs at least the quorum."
         add_chart("Contributors", caption, lambda axes: _draw_contributors(axes, statistics))
         caption = "The part of its nominal weight that each worker kept. Gray: absent or refused."
+        if statistics.audits:
+            caption += " Dot: a round that passed an audit. Cross: one that failed."
         add_chart("Weight per worker", caption, lambda axes: _draw_trust(axes, statistics), is_wide=True)
     return charts
 
@@ -80,7 +93,8 @@ def _draw_line(axes: Axes, points: dict[int, float], color: str = _BLUE, label: 
 
 
 def _draw_accuracy(axes: Axes, evaluations: list[Evaluation]) -> None:
-    _draw_line(axes, {evaluation.round: evaluation.accuracy for evaluation in evaluations}, label="overall")
+    points = {evaluation.round: evaluation.accuracy for evaluation in evaluations if evaluation.accuracy is not None}
+    _draw_line(axes, points, label="overall")
     classes = {
         evaluation.round: [value for value in evaluation.class_accuracies if value is not None]
         for evaluation in evaluations
@@ -89,6 +103,14 @@ def _draw_accuracy(axes: Axes, evaluations: list[Evaluation]) -> None:
         _draw_line(axes, worst, _ORANGE, "worst class")
     axes.set_ylim(0, 1)
     axes.yaxis.set_major_formatter(PercentFormatter(1))
+
+
+def _draw_training_metric(axes: Axes, summaries: dict[int, MetricSummary]) -> None:
+    sites = sorted({site for summary in summaries.values() for site in summary.site_medians})
+    for site in sites if len(sites) > 1 else ():
+        values = [summary.site_medians.get(site, np.nan) for summary in summaries.values()]
+        axes.plot(list(summaries), values, linewidth=0.8, alpha=0.6, label=f"site {site}")
+    _draw_line(axes, {number: summary.median for number, summary in summaries.items()}, "black", "all workers")
 
 
 def _draw_classes(axes: Axes, evaluation: Evaluation) -> None:
@@ -151,5 +173,10 @@ def _draw_trust(axes: Axes, statistics: RunStatistics) -> None:
     extent = (0.5, trust.shape[1] + 0.5, trust.shape[0] - 0.5, -0.5)
     image = axes.imshow(trust, colors, vmin=0, vmax=1, aspect="auto", extent=extent)
     axes.figure.colorbar(image, ax=axes, pad=0.01)
+    events = [event for record in statistics.rounds for event in record.audit_events]
+    for marker, is_passed in ((".", True), ("x", False)):
+        selected = [event for event in events if (event.verdict == "passed") == is_passed and event.rounds]
+        rounds, workers = [event.rounds[-1] for event in selected], [event.worker for event in selected]
+        axes.scatter(rounds, workers, s=12, color="white" if is_passed else "black", marker=marker, linewidths=1)
     axes.set_ylabel("worker")
     axes.yaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))

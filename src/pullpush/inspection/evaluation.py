@@ -1,6 +1,7 @@
 """The result of evaluating one committed model: a line of evaluations.jsonl."""
 
 import contextlib
+import math
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -8,11 +9,11 @@ from msgspec import Struct
 
 
 class Evaluation(Struct, frozen=True, kw_only=True):
-    """The held-out accuracy of one committed model, from 0 to 1."""
+    """The held-out accuracy of one committed model, from 0 to 1, or else the user's own metrics of it."""
 
     round: int
     model_hash: str
-    accuracy: float
+    accuracy: float | None = None
     class_accuracies: list[float | None] = []
     """None for a class without held-out samples."""
     evaluator_started_at: float | None = None
@@ -20,7 +21,33 @@ class Evaluation(Struct, frozen=True, kw_only=True):
     baseline_model: str | None = None
     """`gate.baseline_model` when the evaluator started."""
     baseline_accuracy: float | None = None
-    """That of `baseline_model`, as the same evaluator measured it."""
+    """That of `baseline_model`, as the same evaluator measured it. With `metrics`, its value of the first one."""
+    metrics: dict[str, float | None] = {}
+    """The gate judges the first. None stands for NaN or infinity."""
+    lower_is_better: bool = False
+
+    @property
+    def name(self) -> str:
+        """The name of the value that the gate judges."""
+        return next(iter(self.metrics), "accuracy")
+
+    @property
+    def value(self) -> float | None:
+        """The value that the gate judges."""
+        return self.metrics.get(self.name, self.accuracy)
+
+    @property
+    def score(self) -> float:
+        """`value`, with a sign such that higher is better."""
+        return self.compute_score(self.value)
+
+    def compute_score(self, value: float | None) -> float:
+        """Returns the `score` of another value of this metric."""
+        return -math.inf if value is None else -value if self.lower_is_better else value
+
+    def format_value(self, value: float | None) -> str:
+        """Returns a value of this metric as text."""
+        return "not finite" if value is None else f"{value:.4g}" if self.metrics else f"{value:.2%}"
 
 
 def decode_evaluations(lines: Iterable[bytes]) -> list[Evaluation]:

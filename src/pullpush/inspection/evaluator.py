@@ -1,10 +1,12 @@
-"""Measures the held-out accuracy of committed models while a run goes on."""
+"""Measures the held-out accuracy, or the user's own metrics, of committed models while a run goes on."""
 
 import contextlib
+import math
 import os
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from os import PathLike
+from typing import Any, SupportsFloat
 
 import msgspec
 import torch
@@ -18,26 +20,49 @@ from pullpush.inspection.gate import get_evaluation_interval, list_missing_round
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.layout import Array, Layout, TensorSpec, remove_compile_prefixes
 from pullpush.protocol.records import Record
+from pullpush.protocol.training_metrics import MAX_METRIC_COUNT, MAX_NAME_BYTES, is_valid_name
 from pullpush.storage.model_file import conform_tensors, load_model
 from pullpush.worker.environment import CLUSTER_FILE_VARIABLE
 from pullpush.worker.torch.tensors import convert_to_tensor, describe_tensors, get_tensors
 
 Batches = Iterable[tuple[Tensor, Tensor]]
+MetricFunction = Callable[[nn.Module, Any], Mapping[str, SupportsFloat]]
 
 
-def evaluate_commits(model: nn.Module, loader: Batches, run: str | PathLike[str] | None = None) -> Iterator[Evaluation]:
+def evaluate_commits(
+    model: nn.Module,
+    loader: Any,
+    run: str | PathLike[str] | None = None,
+    *,
+    metrics: MetricFunction | None = None,
+    lower_is_better: bool | None = None,
+) -> Iterator[Evaluation]:
     """Loads the newest committed model into the classifier `model` and yields its accuracy, until the final one.
 
     `loader` gives (inputs, labels). `run` is a cluster file, an output directory or an archive; by default the run
     whose `--evaluator` this is. Each result is stored in evaluations.jsonl beside the cluster file and on the replicas.
     So are those of round 0 and of a round in every tenth of the run, which the promotion gate needs. Outages delay it.
+
+    `metrics(model, loader)` replaces the accuracy, and returns values by name. The gate judges the first of them, and
+    needs `lower_is_better` for that.
     """
+    if (metrics is None) != (lower_is_better is None):
+        raise ConfigError("give `metrics` and `lower_is_better` together, or neither for the accuracy")
+
+    def measure_model(arrays: Mapping[str, Array]) -> Evaluation:
+        _load_arrays(model, arrays)
+        with torch.no_grad():
+            if metrics is None:
+                return _measure_accuracy(model, loader)
+            values = _convert_metrics(metrics(model, loader))
+        return Evaluation(round=0, model_hash="", metrics=values, lower_is_better=bool(lower_is_better))
+
     if not (path := run or os.environ.get(CLUSTER_FILE_VARIABLE)):
         raise ConfigError("no run to evaluate: pass `run`, or start the script with --evaluator")
     files = RunFiles.locate(path)
     with Client(files.source) as client:
         files.append_evaluations([])
-        evaluator = _Evaluator(client, files, model, loader)
+        evaluator = _Evaluator(client, files, model, measure_model)
         next_round = 0
         for record in client.follow_commits():
             while record.round >= next_round:
@@ -50,11 +75,13 @@ def evaluate_commits(model: nn.Module, loader: Batches, run: str | PathLike[str]
 class _Evaluator:
     """The evaluations of one call of `evaluate_commits`, which the gate compares only with each other."""
 
-    def __init__(self, client: Client, files: RunFiles, model: nn.Module, loader: Batches) -> None:
+    def __init__(
+        self, client: Client, files: RunFiles, model: nn.Module, measure: Callable[[Mapping[str, Array]], Evaluation]
+    ) -> None:
         self._client = client
         self._files = files
         self._model = model
-        self._loader = loader
+        self._measure = measure
         self._settings = files.load_gate_settings()
         self._started_at = time.time()
         self._baseline_accuracy: float | None = None
@@ -74,7 +101,9 @@ class _Evaluator:
         for round_number in rounds[-1:] if self._settings.mode == "off" else rounds:
             (record,) = self._client.get_records(round_number, round_number)
             evaluation = replace(
-                evaluate_record(self._client, record, self._model, self._loader),
+                self._measure(self._client.get_model(round_number)),
+                round=round_number,
+                model_hash=record.commit.model_hash,
                 evaluator_started_at=self._started_at,
                 baseline_model=None if self._baseline_accuracy is None else self._settings.baseline_model,
                 baseline_accuracy=self._baseline_accuracy,
@@ -92,10 +121,10 @@ class _Evaluator:
             self._client.publish_evaluation_lines(list(map(msgspec.json.encode, evaluations[first_index:])))
         self._published_count = len(evaluations)
 
-    def _measure_baseline(self, name: str) -> float:
+    def _measure_baseline(self, name: str) -> float | None:
         path = self._files.cluster_file.parent / name
         arrays = conform_tensors(load_model(path)[0], describe_tensors(get_tensors(self._model)), str(path))
-        return _measure_accuracy(self._model, arrays, self._loader)[0]
+        return self._measure(arrays).value
 
 
 def _check_model(layout: Layout, specs: Iterable[TensorSpec]) -> None:
@@ -104,24 +133,26 @@ def _check_model(layout: Layout, specs: Iterable[TensorSpec]) -> None:
     layout.check_specs(replace(spec, kind=kinds.get(spec.name, spec.kind)) for spec in specs)
 
 
-def evaluate_record(client: Client, record: Record, model: nn.Module, loader: Batches) -> Evaluation:
-    """Loads one committed model into `model`, puts it in evaluation mode and measures its accuracy."""
-    accuracy, class_accuracies = _measure_accuracy(model, client.get_model(record.round), loader)
-    return Evaluation(
-        round=record.round, model_hash=record.commit.model_hash, accuracy=accuracy, class_accuracies=class_accuracies
-    )
-
-
 @torch.no_grad()
-def _measure_accuracy(
-    model: nn.Module, arrays: Mapping[str, Array], loader: Batches
-) -> tuple[float, list[float | None]]:
-    """Returns the accuracy of `model` with the values of `arrays`, in total and by class."""
+def _load_arrays(model: nn.Module, arrays: Mapping[str, Array]) -> None:
     model.train()  # A module may keep values derived from its weights for as long as it is in evaluation mode.
     tensors = get_tensors(model)
     for name, array in arrays.items():
         tensors[name].copy_(convert_to_tensor(array))
     model.eval()
+
+
+def _convert_metrics(values: object) -> dict[str, float | None]:
+    if not (isinstance(values, Mapping) and 0 < len(values) <= MAX_METRIC_COUNT and all(map(is_valid_name, values))):
+        raise ConfigError(
+            f"`metrics` returned {values!r:.200}; expected 1 to {MAX_METRIC_COUNT} numbers by name, as in "
+            f'{{"loss": 0.3}}, with printable names of up to {MAX_NAME_BYTES} bytes'
+        )
+    return {name: float(value) if math.isfinite(value) else None for name, value in values.items()}
+
+
+def _measure_accuracy(model: nn.Module, loader: Batches) -> Evaluation:
+    """Returns the accuracy in total and by class, for the caller to assign to a round."""
     device = next(model.parameters()).device
     counts = []
     for inputs, labels in loader:
@@ -137,4 +168,5 @@ def _measure_accuracy(
     correct_counts, sample_counts = torch.stack(counts).sum(0).tolist()
     counts_by_class = zip(correct_counts, sample_counts, strict=True)
     class_accuracies = [correct / total if total else None for correct, total in counts_by_class]
-    return sum(correct_counts) / sum(sample_counts), class_accuracies
+    accuracy = sum(correct_counts) / sum(sample_counts)
+    return Evaluation(round=0, model_hash="", accuracy=accuracy, class_accuracies=class_accuracies)

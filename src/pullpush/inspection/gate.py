@@ -25,7 +25,7 @@ class Verdict(Struct, frozen=True):
     state: Literal["unchecked", "passed", "incomplete", "rejected"]
     reason: str
     best_round: int | None = None
-    """For a rejected model: the most accurate evaluated round, if that reaches the floor and the baseline."""
+    """For a rejected model: the best evaluated round, if that reaches the floor and the baseline."""
 
     @property
     def is_accepted(self) -> bool:
@@ -65,24 +65,37 @@ def _judge_series(series: dict[int, Evaluation], settings: GateSettings, round_n
         return Verdict(
             "incomplete", f"the evaluator has not measured gate.baseline_model = {settings.baseline_model!r}"
         )
-    summary = f"the accuracy is {last.accuracy:.2%} in round {last.round}"
-    peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.accuracy)
-    problem = _find_shortfall(last, settings)
-    if _is_worse(last.accuracy, peak.accuracy, settings):
-        problem = f"it was {peak.accuracy:.2%} in round {peak.round} (gate.margin = {settings.margin:g})"
+    summary = f"the {last.name} is {last.format_value(last.value)} in round {last.round}"
+    peak = max(_list_running_medians(evaluations, interval), key=lambda evaluation: evaluation.score)
+    # A user's metric has no fixed range, and may end near zero, so its margin is a part of its largest reference value.
+    scale = max(abs(series[0].value or 0), abs(peak.value or 0)) if last.metrics else 1
+    margin = settings.margin * scale
+    problem = _find_shortfall(last, settings, margin)
+    if _is_worse(last.score, peak.score, margin):
+        problem = f"it was {peak.format_value(peak.value)} in round {peak.round} (gate.margin = {settings.margin:g})"
     if problem is None:
         return Verdict("passed", summary)
-    best = max(evaluations, key=lambda evaluation: (evaluation.accuracy, evaluation.round))
-    return Verdict("rejected", f"{summary}, but {problem}", None if _find_shortfall(best, settings) else best.round)
+    best = find_best_evaluation(evaluations)
+    best_round = None if _find_shortfall(best, settings, margin) else best.round
+    return Verdict("rejected", f"{summary}, but {problem}", best_round)
 
 
-def _find_shortfall(evaluation: Evaluation, settings: GateSettings) -> str | None:
+def find_best_evaluation(evaluations: Sequence[Evaluation]) -> Evaluation:
+    """Returns the best of the newest evaluator's evaluations, and the latest among equals."""
+    return max(evaluations, key=lambda entry: (entry.evaluator_started_at or 0, entry.score, entry.round))
+
+
+def _find_shortfall(evaluation: Evaluation, settings: GateSettings, margin: float) -> str | None:
     """Returns why a model is below the baseline or the floor."""
     baseline = evaluation.baseline_accuracy
-    if settings.baseline_model and baseline is not None and _is_worse(evaluation.accuracy, baseline, settings):
-        return f"gate.baseline_model has {baseline:.2%} (gate.margin = {settings.margin:g})"
+    if evaluation.value is None:
+        return "a model needs a finite value"
+    if settings.baseline_model and _is_worse(evaluation.score, evaluation.compute_score(baseline), margin):
+        return f"gate.baseline_model has {evaluation.format_value(baseline)} (gate.margin = {settings.margin:g})"
     if settings.min_accuracy is not None:
-        return f"gate.min_accuracy = {settings.min_accuracy:g}" if evaluation.accuracy < settings.min_accuracy else None
+        if (accuracy := evaluation.metrics.get("accuracy", evaluation.accuracy)) is None:
+            return 'gate.min_accuracy needs a metric named "accuracy"'
+        return f"gate.min_accuracy = {settings.min_accuracy:g}" if accuracy < settings.min_accuracy else None
     # A model that ignores its input has a mean of 1 / class count, however unequal the classes are.
     accuracies = [accuracy for accuracy in evaluation.class_accuracies if accuracy is not None]
     if len(accuracies) < 2:
@@ -96,8 +109,8 @@ def _find_shortfall(evaluation: Evaluation, settings: GateSettings) -> str | Non
     return None
 
 
-def _is_worse(accuracy: float, reference: float, settings: GateSettings) -> bool:
-    return reference - accuracy > settings.margin and not math.isclose(reference - accuracy, settings.margin)
+def _is_worse(score: float, reference: float, margin: float) -> bool:
+    return reference - score > margin and not math.isclose(reference - score, margin)
 
 
 def _list_running_medians(evaluations: Sequence[Evaluation], interval: int) -> list[Evaluation]:
@@ -111,6 +124,6 @@ def _list_running_medians(evaluations: Sequence[Evaluation], interval: int) -> l
     for index, round_number in enumerate(rounds):
         start = max(bisect.bisect_left(rounds, round_number - interval // 2), index - _MAX_NEIGHBOR_COUNT)
         stop = min(bisect.bisect_right(rounds, round_number + interval // 2), index + _MAX_NEIGHBOR_COUNT + 1)
-        neighbors = sorted(evaluations[start:stop], key=lambda evaluation: evaluation.accuracy)
+        neighbors = sorted(evaluations[start:stop], key=lambda evaluation: evaluation.score)
         medians.append(neighbors[len(neighbors) // 2])
     return medians

@@ -5,6 +5,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from typing import get_args, get_type_hints
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.inspection.overview import STATES, Overview, read_overview
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import LEFT_OUT_WINDOW, RunStatistics
+from pullpush.protocol.audit import AuditEvent, AuditStatus
 from pullpush.transport.credentials import AUTHORITY
 
 _REFRESH_SECONDS = 5.0
@@ -65,6 +67,7 @@ class RunCollector(Collector):
         overview, recent = read_overview(self._client, self._files)
         if overview.may_have_later_rounds:
             overview, recent = replace(overview, round=None, committed_at=None, accuracy=None), None
+            overview.held_out_metrics, overview.training_metrics, overview.audits = {}, {}, None
         families = list(_describe_overview(overview))
         if recent:
             families.append(_describe_left_out_workers(overview))
@@ -126,6 +129,7 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauge("round", "The newest committed round.", overview.round)
     yield _create_gauge("last_commit_timestamp_seconds", "Unix time of the newest commit.", overview.committed_at)
     yield _create_gauge("accuracy", "Held-out accuracy of the newest evaluated model.", overview.accuracy)
+    yield from _describe_user_metrics(overview)
     yield _create_gauges("workers", "Workers in the cluster file.", "site", overview.site_sizes)
     health = {name: 1 if replica.problem is None else 0 for name, replica in overview.replicas.items()}
     yield _create_gauges("replica_healthy", "1 if the replica answers and has no problem.", "server", health)
@@ -135,6 +139,8 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     yield _create_gauges("server_up", "1 if the server answers the exporter and the leader.", "server", up_values)
     yield _create_gauge("planned_rounds", "The schedule, less rounds skipped for finish_by.", overview.planned_rounds)
     yield _create_gauge("remaining_seconds", "Estimated time to the final commit.", overview.remaining_seconds)
+    if overview.audits:
+        yield from _describe_audits(overview.audits, overview.round or 0)
     if leader := overview.leader:
         yield _create_gauge("quorum", "Contributions that a commit needs.", leader.quorum)
         yield _create_gauge("contributions", "Complete contributions to the open round.", leader.contribution_count)
@@ -149,6 +155,32 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
         yield host_states
         connected = dict.fromkeys(overview.site_sizes, 0) | leader.connected_workers
         yield _create_gauges("connected_workers", "Workers connected to the leader.", "site", connected)
+
+
+def _describe_user_metrics(overview: Overview) -> Iterator[Metric]:
+    yield _create_gauges("held_out_metric", "The evaluator's own metrics.", "name", overview.held_out_metrics)
+    medians = {name: summary.median for name, summary in overview.training_metrics.items()}
+    yield _create_gauges("training_metric", "The median of a value that the workers log.", "name", medians)
+    family = GaugeMetricFamily("pullpush_site_training_metric", "The same in one site.", labels=["name", "site"])
+    for name, summary in overview.training_metrics.items():
+        for site, value in summary.site_medians.items():
+            family.add_metric([name, site], value)
+    yield family
+
+
+def _describe_audits(audits: AuditStatus, head_round: int) -> Iterator[Metric]:
+    up_values = dict.fromkeys(audits.absent_auditors, 0) | dict.fromkeys(audits.live_auditors, 1)
+    yield _create_gauges("auditor_up", "1 if the auditor polls the leader.", "auditor", up_values)
+    yield _create_gauge("running_audits", "Audits in progress.", audits.running_audit_count)
+    verdicts = CounterMetricFamily("pullpush_audit_verdicts", "Verdicts in the whole run.", labels=["verdict"])
+    for verdict in get_args(get_type_hints(AuditEvent)["verdict"]):
+        verdicts.add_metric([verdict], audits.verdict_counts.get(verdict, 0))
+    yield verdicts
+    yield _create_gauge("convicted_workers", "Indices with a conviction.", len(audits.convicted_workers))
+    yield _create_gauge("suspended_workers", "Workers that wait for an audit.", len(audits.suspended_workers))
+    yield _create_gauge("unaudited_workers", "Workers with no auditor for 50 rounds.", len(audits.unaudited_workers))
+    ages = {str(index): max(head_round - number, 0) for index, number in enumerate(audits.verified_rounds)}
+    yield _create_gauges("unverified_rounds", "Rounds since the worker's last verified round.", "worker", ages)
 
 
 def _describe_left_out_workers(overview: Overview) -> Metric:

@@ -13,10 +13,12 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.errors import CrashLoopError, RefusedError, RunFailedError, UnavailableError, WorkerConfigError
+from pullpush.inspection.audits import describe_audit_event
 from pullpush.inspection.console import console, print_message
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.records import Record
+from pullpush.protocol.training_metrics import LEARNING_RATE
 from pullpush.storage.failure_file import (
     OVERDUE_REASON,
     read_failure_file,
@@ -30,6 +32,13 @@ _STATUS_INTERVAL_SECONDS = 0.5
 _STALL_SECONDS = 10.0
 _SERVER_START_SECONDS = 20.0
 _LISTED_WORKER_COUNT = 4
+_LISTED_METRIC_COUNT = 3
+
+
+def _print_verdicts(record: Record) -> None:
+    for event in record.audit_events:
+        if event.verdict not in ("passed", "repeat"):
+            print_message(f"Audit: {describe_audit_event(event)}")
 
 
 class RunMonitor:
@@ -38,6 +47,7 @@ class RunMonitor:
     def __init__(self, config: Config) -> None:
         self.config = config
         self.head: Record | None = None
+        self.on_commit: Callable[[Record], None] = lambda _: None
         self._files = RunFiles(config.path, config.path)
         self._events: queue.SimpleQueue[Record | RunStatus | str | Exception] = queue.SimpleQueue()
         self._is_closed = threading.Event()
@@ -114,7 +124,10 @@ class RunMonitor:
             if self.head or event.commit.is_final:
                 with contextlib.suppress(OSError):
                     remove_failure_file(self.config.path.parent)
+            if self.head:  # The first record is from before this command.
+                _print_verdicts(event)
             self.head = event
+            self.on_commit(event)
             self._reported_at = time.monotonic()
             self._model_hashes[event.round] = event.commit.model_hash
         else:
@@ -123,7 +136,9 @@ class RunMonitor:
 
     def _show_progress(self, *, is_new_commit: bool) -> None:
         if evaluations := self._files.read_evaluations(self._model_hashes):
-            self._accuracy_text = f"accuracy {evaluations[-1].accuracy:.1%}  "
+            last = evaluations[-1]
+            text = f"held-out {last.name} {last.format_value(last.value)}"
+            self._accuracy_text = f"{text}  " if last.accuracy is None else f"accuracy {last.accuracy:.1%}  "
         if self.head and self.head.round:
             completed = self.head.round
             description = self._accuracy_text + self._describe_round(self.head)
@@ -143,6 +158,8 @@ class RunMonitor:
         counts = (
             f"contributors {len(record.contributors)}/{self.config.worker_count}  filtered {len(filtered)}{worker_list}"
         )
+        names = sorted(record.metrics, key=lambda name: (name != "loss", name != LEARNING_RATE))[:_LISTED_METRIC_COUNT]
+        counts = "".join(f"{name} {record.metrics[name].median:.4g}  " for name in names) + counts
         if record.commit.rebased_layers is not None:
             return f"{counts}  calibrated BatchNorm"
         skipped_count = record.commit.skipped_round_count

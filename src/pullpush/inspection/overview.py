@@ -11,12 +11,15 @@ from msgspec import Struct
 from pullpush.client import Client
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
+from pullpush.inspection.audits import summarize_audits
 from pullpush.inspection.gate import Verdict
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import DOWN_WEIGHTED_WINDOW, LEFT_OUT_WINDOW, LeftOutWorker, RunStatistics
 from pullpush.inspection.server_health import ServerHealth, probe_servers
+from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.training_metrics import MetricSummary
 from pullpush.storage.failure_file import read_failure_file
 
 STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
@@ -51,9 +54,15 @@ class Overview(Struct, kw_only=True):
     finish_by: datetime | None = None
     accuracy: float | None = None
     """Of the newest evaluated model among the recent rounds."""
+    held_out_metrics: dict[str, float | None] = {}
+    """Those of the same evaluation, if the evaluator has metrics of its own."""
+    training_metrics: dict[str, MetricSummary] = {}
+    """Of the newest recent round that has any."""
     gate: Verdict | None = None
     """On the final round. Only `status` sets it, since it takes every record."""
     leader: RunStatus | None = None
+    audits: AuditStatus | None = None
+    """The leader's view, or without a leader that of the records. None if the run has no auditors."""
     site_sizes: dict[str, int] = {}
     servers: dict[str, bool] = {}
     """Whether each server answers both this machine and the leader."""
@@ -97,6 +106,8 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
         recent = RunStatistics(records, [], sites)
         if head.membership:
             overview.site_sizes = dict(Counter(recent.worker_sites))
+        if not overview.audits and head.membership and head.membership.roster and head.membership.roster.auditors:
+            overview.audits = summarize_audits(client.get_records(0, head.round))
         overview.low_tensor_trusts = recent.find_low_tensor_trusts()
         overview.clipped_step_counts = recent.count_clipped_steps()
         if recent.find_left_out_workers():  # Only the timings say when a worker was added.
@@ -108,6 +119,8 @@ def read_overview(client: Client, files: RunFiles) -> tuple[Overview, RunStatist
             ]
         evaluations = files.read_evaluations({record.round: record.commit.model_hash for record in records})
         overview.accuracy = evaluations[-1].accuracy if evaluations else None
+        overview.held_out_metrics = evaluations[-1].metrics if evaluations else {}
+        overview.training_metrics = next((record.metrics for record in reversed(records) if record.metrics), {})
         return overview, recent
     if not config:
         raise ConfigError(f"the rounds of the archive {files.source} are missing")
@@ -156,6 +169,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
     if leader := overview.leader:
         overview.state = leader.state
         overview.reason = leader.reason
+        overview.audits = leader.audits
         overview.remaining_seconds = estimate_remaining_seconds(leader, config.run.finish_by, datetime.now(UTC))
         unreachable.update(leader.unreachable_servers)
         if head := leader.head:

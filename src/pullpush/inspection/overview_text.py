@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 
+from pullpush.inspection.audits import format_indices, list_audit_rows
 from pullpush.inspection.overview import Overview
 from pullpush.inspection.run_statistics import describe_left_out_workers
 
@@ -29,6 +30,12 @@ def format_overview(overview: Overview) -> str:
         rows += [("Round", text), ("Model hash", str(overview.model_hash))]
     if overview.accuracy is not None:
         rows.append(("Accuracy", f"{overview.accuracy:.2%}"))
+    for name, value in overview.held_out_metrics.items():
+        rows.append(("Held-out", f"{name} {'not finite' if value is None else format(value, '.4g')}"))
+    for name, summary in overview.training_metrics.items():
+        medians = ", ".join(f"{site} {value:.4g}" for site, value in summary.site_medians.items())
+        has_differences = len(set(summary.site_medians.values())) > 1
+        rows.append(("Training", f"{name} {summary.median:.4g}" + (f"; by site: {medians}" if has_differences else "")))
     if overview.gate and overview.gate.state != "unchecked":
         rows.append(("Gate", f"{overview.gate.state}: {overview.gate.reason}"))
     if overview.remaining_seconds is not None:
@@ -44,8 +51,10 @@ def format_overview(overview: Overview) -> str:
         hosts = leader.hosts
         rows += [("Absent", _shorten_hosts(hosts.absent)), ("Hung", _shorten_hosts(hosts.hung))]
         rows += [("Spares", ", ".join(hosts.spare)), ("Taken over", _shorten_hosts(hosts.taken_over))]
-        revoked = [", ".join(hosts.revoked), _format_indices(leader.revoked) if leader.revoked else ""]
+        revoked = [", ".join(hosts.revoked), format_indices(leader.revoked) if leader.revoked else ""]
         rows += [("Drained", _shorten_hosts(hosts.drained)), ("Revoked", "; ".join(filter(None, revoked)))]
+    if overview.audits:
+        rows += list_audit_rows(overview.audits, overview.round or 0)
     if leader or is_open:
         rows.append(("Unreachable", ", ".join(name for name, is_up in overview.servers.items() if not is_up)))
     for name, replica in overview.replicas.items():
@@ -69,17 +78,13 @@ def format_overview(overview: Overview) -> str:
 def format_hosts(host_indices: Mapping[str, Sequence[int]]) -> str:
     """Returns each host with its worker indices, as in "gpu-a1 (workers 0, 1), gpu-a2 (worker 2)"."""
     return ", ".join(
-        f"{host} ({_format_indices(indices)})" if indices else host for host, indices in host_indices.items()
+        f"{host} ({format_indices(indices)})" if indices else host for host, indices in host_indices.items()
     )
 
 
 def _shorten_hosts(host_indices: Mapping[str, Sequence[int]]) -> str:
     text = format_hosts(dict(itertools.islice(host_indices.items(), _MAX_HOST_COUNT)))
     return text + (f" and {count} more" if (count := len(host_indices) - _MAX_HOST_COUNT) > 0 else "")
-
-
-def _format_indices(indices: Sequence[int]) -> str:
-    return f"{'workers' if len(indices) > 1 else 'worker'} {', '.join(map(str, indices))}"
 
 
 def _format_time(time: datetime) -> str:

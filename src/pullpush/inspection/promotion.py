@@ -5,10 +5,10 @@ from collections.abc import Callable, Sequence
 
 from pullpush.client import Client
 from pullpush.config import GateSettings
-from pullpush.errors import RejectedModelError
+from pullpush.errors import ConfigError, RejectedModelError
 from pullpush.inspection.console import print_message
 from pullpush.inspection.evaluation import Evaluation, decode_evaluations, select_evaluations
-from pullpush.inspection.gate import Verdict, get_evaluation_interval, judge_round
+from pullpush.inspection.gate import Verdict, find_best_evaluation, get_evaluation_interval, judge_round
 from pullpush.inspection.run_files import RunFiles
 from pullpush.protocol.records import Record
 
@@ -92,6 +92,13 @@ class Gate:
                 print_message(f"Waiting up to {self.settings.timeout_seconds:g} s for an evaluation: {verdict.reason}")
                 has_reported = True
             time.sleep(_POLL_SECONDS)
+
+    def find_best_round(self) -> int:
+        """Returns the round with the newest evaluator's best result. Raises ConfigError if none is evaluated."""
+        evaluations = self.read_evaluations(self._client.get_committed_records())
+        if not evaluations or (best := find_best_evaluation(evaluations)).value is None:
+            raise ConfigError("--best needs an evaluation with a finite value; run an evaluator, or give --round")
+        return best.round
 
     def check_export(self) -> int | None:
         """Returns the round for `export`, or None to leave the default to the client.

@@ -10,6 +10,7 @@ import jinja2
 from pullpush.client import Client
 from pullpush.errors import ConfigError
 from pullpush.files import write_durably
+from pullpush.inspection.audits import describe_audit_event
 from pullpush.inspection.charts import draw_charts
 from pullpush.inspection.evaluation import Evaluation
 from pullpush.inspection.promotion import Gate
@@ -42,6 +43,7 @@ def render_report(statistics: RunStatistics, evaluations: list[Evaluation], note
         loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined
     )
     environment.filters |= {"percent": "{:.1%}".format, "duration": _format_duration}
+    environment.filters["describe_audit_event"] = describe_audit_event
     return environment.get_template("report.html.jinja").render(
         statistics=statistics,
         notes=list(notes),

@@ -8,6 +8,8 @@ from statistics import fmean
 
 import numpy as np
 
+from pullpush.inspection.audits import summarize_audits
+from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.records import Record, RoundTimings
 
 LEFT_OUT_WINDOW = 20
@@ -78,6 +80,11 @@ class RunStatistics:
         counts = [timing.worker_count for timing in self.timings]
         counts += [contribution.worker + 1 for record in self.rounds for contribution in record.sealed]
         return self.known_sites + ["unknown"] * (max(counts, default=0) - len(self.known_sites))
+
+    @cached_property
+    def audits(self) -> AuditStatus | None:
+        """None unless the run has auditors and `records` start at round 0."""
+        return summarize_audits(self.records)
 
     @cached_property
     def round_seconds(self) -> list[float]:

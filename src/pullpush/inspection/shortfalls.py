@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from statistics import median_high
 
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.inspection.audits import describe_unaudited_workers
 from pullpush.inspection.oscillation import describe_oscillation
 from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_workers
 
@@ -72,6 +73,10 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
                 "replicas had them in their files"
             )
             shortfalls.append(Shortfall(message, is_severe=not member_sites.issuperset(added_sites)))
+    if (audits := statistics.audits) and audits.unaudited_workers:
+        shortfalls.append(Shortfall(describe_unaudited_workers(audits), is_severe=True))
+    elif audits and round_count and not any(audits.verified_rounds):
+        shortfalls.append(Shortfall("no worker has passed an audit, so none is verified"))
     faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))
     missing_sites = _find_sites_without_contributions(statistics)
     for site, absent_count in statistics.absent_round_counts.items():

@@ -14,6 +14,7 @@ from pullpush.inspection.promotion import Gate
 from pullpush.inspection.run_files import RunFiles
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.shortfalls import find_shortfalls
+from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.records import Record
 from pullpush.storage.export import check_export_path
 
@@ -63,6 +64,8 @@ def describe_record(record: Record) -> dict[str, Any]:
             if contribution.lowest_trust is not None and contribution.lowest_trust < contribution.trust
         },
         "refused": record.refusals,
+        "metrics": msgspec.to_builtins(record.metrics),
+        "audits": msgspec.to_builtins(record.audit_events),
     }
 
 
@@ -71,6 +74,7 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
     head = statistics.records[-1]
     accepted_count = sum(totals.accepted_count for totals in statistics.worker_totals)
     shortfalls = find_shortfalls(statistics)
+    audits = statistics.audits or AuditStatus()
     return {
         "rounds": head.round,
         "skipped_rounds": statistics.skipped_round_count,
@@ -91,6 +95,9 @@ def summarize_statistics(statistics: RunStatistics) -> dict[str, Any]:
         "sites": statistics.site_totals,
         "absent_rounds": statistics.absent_round_counts,
         "revoked": list(head.revoked),
+        "convicted_workers": audits.convicted_workers,
+        "audit_verdicts": audits.verdict_counts,
+        "verified_rounds": audits.verified_rounds,
         "left_out_workers": msgspec.to_builtins(statistics.find_left_out_workers()),
     }
 
@@ -150,6 +157,7 @@ def write_run_outputs(
             summary["revoked_hosts"] = sorted(membership.roster.find_revoked_hosts(client.get_revocations()))
     for evaluation in gate.read_evaluations([head]):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
+        summary["held_out_metrics"] = evaluation.metrics
     summary |= extra_fields
     write_durably(output_directory / SUMMARY_FILE_NAME, [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])
     return summary

@@ -1,6 +1,7 @@
 """Produces the model of round 0: from the user's training command, from a file, or from both."""
 
 import contextlib
+import re
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -18,11 +19,13 @@ from pullpush.protocol.records import Record
 from pullpush.storage.model_file import conform_tensors, load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
+from pullpush.worker_status import CPU_VARIABLE
 
 ModelWriter = Callable[[Config], None]
 """Writes `run.initial_model`."""
 
 _NOTICE_SECONDS = 20.0
+_NO_GPU_PATTERN = re.compile(r"not compiled with CUDA|no NVIDIA driver|No CUDA GPUs|_cuda_setDevice|on a CUDA device")
 _PROCESS_GROUP_ADVICE = (
     "it starts a torch.distributed process group, but WORLD_SIZE and RANK describe workers that train independently; "
     "remove init_process_group and DistributedDataParallel, and keep selecting the shard by RANK and WORLD_SIZE"
@@ -146,6 +149,9 @@ def _capture_model(
             if cause := process.read_config_error():
                 problem = f"{problem}: ConfigError: {cause}"
             log_tail = process.read_log_tail()
+            if CPU_VARIABLE not in environment and _NO_GPU_PATTERN.search(log_tail):
+                print("The script needs a GPU, so its initial model is built on the CPU instead", file=sys.stderr)
+                return _capture_model(config, command, {**environment, CPU_VARIABLE: "1"})
             if "env:// rendezvous" in log_tail:
                 problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
             raise ConfigError(f"{problem}\n{log_tail}".strip())

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import Rule
 from pullpush.config import (
     CLUSTER_FILE_NAME,
+    AuditorSpec,
     ClusterFile,
     Config,
     Name,
@@ -29,9 +30,11 @@ from pullpush.errors import ConfigError
 from pullpush.file_versions import read_file_versions
 from pullpush.files import create_directory, write_durably
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, SUMMARY_FILE_NAME
+from pullpush.launcher.auditors import check_auditors, select_rule
 from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME, is_bundle_file
 from pullpush.launcher.deploy.revocations import find_revoked_hosts, update_revocation_records
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
+from pullpush.launcher.overrides import Overrides, apply_overrides
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster_changes import count_usable_indices
@@ -60,6 +63,8 @@ class ClusterPlan:
     seed: int | None = None
     batch_norm_start: Literal["keep", "reset"] | None = None
     spares: Sequence[str] | None = None
+    auditors: Sequence[str] | None = None
+    overrides: Overrides | None = None
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. The options must agree with an existing file."""
@@ -68,6 +73,7 @@ class ClusterPlan:
             if self.template and self.template.resolve().parent == path.resolve().parent:
                 raise ConfigError(f"{path} is beside its template; each run needs a directory of its own")
             config = Config(self._create_document(path, finish_by), path)
+            check_auditors(config)
             _check_admitted_workers(config)
             _check_earlier_run_is_absent(config)
             _check_outputs_are_absent(config)
@@ -76,12 +82,14 @@ class ClusterPlan:
             _claim_credentials(config)
             return config
         config = Config.load(path)
+        check_auditors(config)
         if not (config.credentials_directory / f"{AUTHORITY}.key").exists():  # The first `init` of this file.
             _check_admitted_workers(config)
             _check_outputs_are_absent(config)
         if any(astuple(self)) or self.seed is not None:
             is_complete = self.template or (self.servers and self.workers and self.rounds)
-            has_same_deadline = bool(self.finish_by) == bool(config.run.finish_by)
+            has_deadline = self.finish_by or "run.finish_by" in (self.overrides or {})
+            has_same_deadline = bool(has_deadline) == bool(config.run.finish_by)
             if not (
                 is_complete
                 and has_same_deadline
@@ -116,19 +124,35 @@ class ClusterPlan:
             seed=document.run.seed if self.seed is None else self.seed or None,
             batch_norm_start=self.batch_norm_start,  # A template's `reset` was meant for its own initial model.
         )
-        algorithm = replace(document.algorithm, rule=self.rule or document.algorithm.rule)
+        if self.auditors:
+            document = replace(document, auditors=self._plan_auditors(self.auditors, document.servers))
+        rule = select_rule(self.rule, document.algorithm.rule, bool(document.auditors))
         if self.spares:
             count = self.workers_per_host or max(group.count for group in document.workers)
             site_hosts = _parse_host_lists("--spares", self.spares).items()
             spares = (SpareSpec(host=host, site=site, count=count) for site, hosts in site_hosts for host in hosts)
             document = replace(document, spares=tuple(spares))
-        return replace(document, run=run, algorithm=algorithm)
+        document = replace(document, run=run, algorithm=replace(document.algorithm, rule=rule))
+        return apply_overrides(document, self.overrides or {})
+
+    def _plan_auditors(self, host_lists: Sequence[str], servers: Sequence[ServerSpec]) -> tuple[AuditorSpec, ...]:
+        """An auditor's port follows those of its host's servers. The site `all` stands for every shard."""
+        last_ports = defaultdict[str, int](lambda: (self.first_port or DEFAULT_FIRST_PORT) - 1)
+        for server in servers:
+            last_ports[server.host] = max(last_ports[server.host], server.port, server.peer_port or 0)
+        auditors: list[AuditorSpec] = []
+        for site, hosts in _parse_host_lists("--auditors", host_lists).items():
+            for host in hosts:
+                last_ports[host] += 1
+                name, port = f"auditor-{len(auditors)}", last_ports[host]
+                auditors.append(AuditorSpec(name=name, host=host, port=port, site=None if site == "all" else site))
+        return tuple(auditors)
 
     def _load_template(self, template: Path) -> ClusterFile:
-        if self.workers or self.workers_per_host or (self.first_port and not self.servers):
+        if self.workers or self.workers_per_host or (self.first_port and not (self.servers or self.auditors)):
             raise ConfigError(
-                "--template gives the hosts and ports, except those of --servers and --spares; to change them, edit "
-                "the new file and run `init`"
+                "--template gives the hosts and ports, except those of --servers, --spares and --auditors; to change "
+                "them, edit the new file and run `init`"
             )
         document = Config.load(template).document
         if self.servers:

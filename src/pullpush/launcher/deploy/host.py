@@ -11,10 +11,12 @@ from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.files import write_durably
 from pullpush.host_state import list_host_state_directories
+from pullpush.launcher.auditors import AuditorProcesses, check_auditors, create_auditor_process
 from pullpush.launcher.deploy.bundles import (
     HOST_FILE_NAME,
     RUN_ID_FILE_NAME,
     WORKER_BUNDLES_DIRECTORY_NAME,
+    list_auditor_credentials,
     list_bundles,
     list_host_identities,
     list_server_credentials,
@@ -112,8 +114,24 @@ def run_workers(
         WorkerWatch(workers, link, reporter, policy).run()
 
 
+def run_auditors(config: Config, host: str | None, command: Sequence[str]) -> None:
+    """Returns after the final round. Raises ConfigError for an auditor's, and CrashLoopError if all keep failing."""
+    host = select_host(config, host)
+    check_auditors(config)
+    if not (auditors := [auditor for auditor in config.auditors.values() if auditor.host == host]):
+        raise ConfigError(f"{config.path} has no auditor on {host}")
+    for name in set().union(*map(list_auditor_credentials, auditors)):
+        get_credentials_path(config, name)
+    processes = [create_auditor_process(config, auditor.name, command, None) for auditor in auditors]
+    with (
+        _hold_command_lock(config, select_worker_state_directory(config), host, "auditor"),
+        AuditorProcesses(processes, log_event) as running,
+    ):
+        running.supervisor.run()
+
+
 def stop_host(config: Config, host: str | None) -> list[str]:
-    """Stops the host's `workers` and `server` commands, and returns the names of those that were running."""
+    """Stops the host's `workers`, `auditor` and `server` commands, and returns the names of those that were running."""
     references = list_lock_references(config)
     former_hosts = {reference.host for reference in references} - {bundle.host for bundle in list_bundles(config)}
     hosts = former_hosts & {host} if host else former_hosts

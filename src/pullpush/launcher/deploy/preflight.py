@@ -50,7 +50,9 @@ class Finding(Struct, frozen=True):
     """One line of the result."""
 
     level: Literal["ok", "warning", "error"]
-    topic: Literal["placement", "certificates", "model", "deadline", "reachability", "link", "replica", "disk"]
+    topic: Literal[
+        "placement", "certificates", "model", "deadline", "reachability", "link", "replica", "disk", "audits"
+    ]
     message: str
 
 
@@ -93,6 +95,12 @@ def run_checks(config: Config, wait_seconds: float = 0) -> list[Finding]:
         findings += check_deadline(config, health, now)
     findings += [*_check_hosts(config, health), *asyncio.run(_check_links(config, health, layout))]
     return findings + list(check_disks(config, layout, health.replicas, manifest))
+
+
+def run_offline_checks(config: Config) -> list[Finding]:
+    """Checks only the files on this machine, as before any host is rented."""
+    now = datetime.now(UTC)
+    return [*check_placement(config), *check_certificates(config, now), *check_deadline(config, ServerHealth(), now)]
 
 
 def _read_leader_state(client: Client) -> str:

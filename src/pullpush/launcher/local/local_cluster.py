@@ -31,6 +31,7 @@ from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.launcher.local.ports import LOOPBACK, PortReservations
 from pullpush.launcher.locks import is_lock_held
+from pullpush.launcher.overrides import Overrides, apply_overrides
 from pullpush.launcher.processes import stop_processes
 from pullpush.launcher.topology import create_server_process, plan_servers
 from pullpush.protocol.replica_view import ReplicaSets
@@ -130,6 +131,7 @@ class LocalCluster:
         sketch_seed: int | None = None,
         spare_count: int = 0,
         auditor_count: int = 0,
+        overrides: Overrides | None = None,
     ) -> Self:
         """Writes a cluster file and credentials to `directory`. Save the initial model, then call `start`."""
         ports = PortReservations()
@@ -145,6 +147,7 @@ class LocalCluster:
             spares=plan_spares(spare_count),
             auditors=plan_auditors(auditor_count, ports),
         )
+        document = apply_overrides(document, overrides or {})
         cluster = cls(Config(document, directory / CLUSTER_FILE_NAME), ports)
         create_credentials(cluster.config, sketch_seed)
         document.save(cluster.config.path)
@@ -168,12 +171,14 @@ class LocalCluster:
             return replace(server, port=port, peer_port=peer_port)
 
         servers = tuple(map(reserve_ports, config.document.servers))
-        if servers != config.document.servers and not _are_servers_running(config):
+        auditors = tuple(replace(spec, port=reserve_or_replace_port(spec.port)) for spec in config.document.auditors)
+        document = replace(config.document, servers=servers, auditors=auditors)
+        if document != config.document and not _are_servers_running(config):
             moved_members = [server for server in servers if server.peer_port != config.servers[server.name].peer_port]
             if len(moved_members) > 1:  # Their disks name the old ports, so no quorum would admit them again.
                 for member in config.get_servers("etcd"):
                     EtcdDirectory(config.get_data_directory(member.name)).move_aside()
-            config = Config(replace(config.document, servers=servers), config.path)
+            config = Config(document, config.path)
             config.document.save(config.path)
         record_cluster_file(config)
         return cls(config, ports)

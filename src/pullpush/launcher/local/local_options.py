@@ -1,5 +1,6 @@
 """The options of `demo` and `run`, and the cluster file that follows from them."""
 
+import re
 import shutil
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -14,12 +15,16 @@ from msgspec.structs import replace
 from pullpush.algorithm.settings import AlgorithmSettings, Rule
 from pullpush.config import Config, GateSettings, RunSettings
 from pullpush.errors import ConfigError
+from pullpush.launcher.auditors import select_rule
 from pullpush.launcher.deploy.file_submission import record_cluster_file
 from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster, plan_spares
+from pullpush.launcher.overrides import Overrides
 from pullpush.transport.certificate_authority import create_credentials
+
+_PLANNED_KEY_PATTERN = r"run\.(rounds|local_steps|seed)|algorithm\.rule|workers\..*\.(host|site|count)|.*\.(host|name)"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -31,7 +36,7 @@ class LocalOptions:
     site_count: int
     rounds: int
     local_steps: int
-    rule: Rule
+    rule: Rule | None
     seed: int
     warm_start: Path | None
     workload: dict[str, Any]
@@ -44,9 +49,16 @@ class LocalOptions:
     pause_seconds: float | None = None
     gate: dict[str, Any] = field(default_factory=dict)
     """The keys of the `[gate]` table that the command sets."""
-    spare_count: int = 0
+    spare_count: int | None = None
+    auditor_count: int | None = None
+    default_auditor_count: int = 0
+    """For a new run that has no `auditor_count`. It does not define the run, so one without auditors still resumes."""
+    overrides: Overrides = field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        for key in self.overrides:
+            if re.fullmatch(_PLANNED_KEY_PATTERN, key):
+                raise ConfigError(f"--set {key}: `{self.command_name}` derives that key from its other options")
         try:
             msgspec.json.encode([self.fixed_options, self.finish_by])
         except UnicodeEncodeError as error:
@@ -60,11 +72,13 @@ class LocalOptions:
             "--sites": self.site_count,
             "--rounds": self.rounds,
             "--local-steps": self.local_steps,
-            "--rule": self.rule,
+            "--rule": self.rule or AlgorithmSettings().rule,
             "--seed": self.seed,
             "--initial-model": str(self.warm_start.resolve()) if self.warm_start else None,
         }
-        return options | ({"--batch-norm-start": self.batch_norm_start} if self.batch_norm_start else {})
+        added_options: dict[str, Any] = {"--batch-norm-start": self.batch_norm_start, "--auditors": self.auditor_count}
+        added_options |= {f"--set {key}": text for key, text in self.overrides.items()}
+        return options | {name: value for name, value in added_options.items() if value is not None}
 
     @cached_property
     def directory(self) -> Path:
@@ -80,6 +94,7 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
     """Writes the cluster file and the credentials of a new run."""
     rounds = options.rounds
     finish_by = _parse_finish_by(options)
+    auditor_count = options.default_auditor_count if options.auditor_count is None else options.auditor_count
     return LocalCluster.create(
         options.directory,
         RunSettings(
@@ -93,11 +108,13 @@ def create_cluster(options: LocalOptions, shard_sizes: Sequence[float] | None) -
         ),
         worker_count=options.worker_count,
         site_count=options.site_count,
-        algorithm=AlgorithmSettings(rule=options.rule),
+        algorithm=AlgorithmSettings(rule=select_rule(options.rule, AlgorithmSettings().rule, auditor_count > 0)),
         gate=GateSettings(**options.gate),
         use_etcd=bool(shutil.which("etcd")) if options.use_etcd is None else options.use_etcd,
         shard_sizes=shard_sizes,
-        spare_count=options.spare_count,
+        spare_count=options.spare_count or 0,
+        auditor_count=auditor_count,
+        overrides=options.overrides,
     )
 
 
@@ -106,12 +123,14 @@ def update_config(config: Config, options: LocalOptions, record: LaunchRecord) -
     has_etcd = bool(config.get_servers("etcd"))
     if options.use_etcd not in (None, has_etcd):
         raise ConfigError(f"the run in {options.directory} started with {'--etcd' if has_etcd else '--no-etcd'}")
+    if options.rule not in (None, config.algorithm.rule):
+        raise ConfigError(f"the run in {options.directory} started with --rule {config.algorithm.rule}")
     finish_by = config.run.finish_by if options.finish_by == record.finish_by else _parse_finish_by(options)
     run = replace(config.run, quorum=options.quorum or config.run.quorum, finish_by=finish_by)
     if options.pause_seconds is not None:
         run = replace(run, pause_seconds=options.pause_seconds)
     gate = replace(config.document.gate, **options.gate)
-    spares = (*config.document.spares, *plan_spares(options.spare_count)[len(config.document.spares) :])
+    spares = (*config.document.spares, *plan_spares(options.spare_count or 0)[len(config.document.spares) :])
     if (document := replace(config.document, run=run, gate=gate, spares=spares)) != config.document:
         config = Config(document, config.path)
         create_credentials(config)

@@ -15,6 +15,7 @@ from pullpush.errors import ConfigError, EarlyExitError, PullPushError, RunFaile
 from pullpush.inspection.console import print_message
 from pullpush.inspection.monitor import RunMonitor
 from pullpush.inspection.summary import OUTPUT_FILE_NAMES, write_rounds_file, write_run_outputs
+from pullpush.launcher.auditors import AuditorProcesses, check_auditors
 from pullpush.launcher.evaluator_process import EvaluatorProcess
 from pullpush.launcher.initial_model import ModelWriter
 from pullpush.launcher.local.launch_record import LaunchRecord, compute_input_hashes
@@ -100,6 +101,7 @@ class LocalRun:
             record = LaunchRecord(options=options.fixed_options, started_at=time.time(), finish_by=options.finish_by)
             record.save(directory)
             with create_cluster(options, shard_sizes) as cluster:
+                check_auditors(cluster.config)
                 print_message(f"Starting a run in {directory}; the output of each process goes to its logs/")
                 write_initial_model(cluster.config)
                 yield cls(cluster, record)
@@ -111,6 +113,7 @@ class LocalRun:
         policy: ScriptPolicy,
         extra_summary_fields: dict[str, Any],
         evaluator_command: Sequence[str] = (),
+        auditor_processes: Sequence[ManagedProcess] = (),
     ) -> RunResult:
         """Runs until the last round or `finish_by`, writes the output files, and waits for the scripts to exit.
 
@@ -122,13 +125,14 @@ class LocalRun:
         elif is_finished:
             print_message("Its scripts did not complete their work after the final model, so they are started again")
         workers = LocalWorkers(self.config, processes, create_process, policy, self.config.resolve_path("status"))
+        auditors = AuditorProcesses(() if is_finished else auditor_processes, print_message)
         remove_failure_file(self.config.path.parent)
         try:
             self.cluster.start(wait=False)
             clear_stored_failure(self.config)
             workers.start()
-            with EvaluatorProcess(self.config, evaluator_command) as evaluator:
-                summary = self._supervise(workers, evaluator, extra_summary_fields)
+            with auditors, EvaluatorProcess(self.config, evaluator_command) as evaluator:
+                summary = self._supervise(workers, auditors, evaluator, extra_summary_fields)
             error = self._settle_scripts(workers, policy, is_repetition=is_finished) if summary["is_final"] else None
             return RunResult(summary, error)
         except RunFailedError:
@@ -179,7 +183,11 @@ class LocalRun:
                 self._save_record(has_trained=True, head_position=head.position)
 
     def _supervise(
-        self, workers: LocalWorkers, evaluator: EvaluatorProcess, extra_summary_fields: dict[str, Any]
+        self,
+        workers: LocalWorkers,
+        auditors: AuditorProcesses,
+        evaluator: EvaluatorProcess,
+        extra_summary_fields: dict[str, Any],
     ) -> dict[str, Any]:
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         servers = Supervisor(self.cluster.processes.values(), print_message, are_servers=True, stable_seconds=math.inf)
@@ -209,6 +217,7 @@ class LocalRun:
                 self._check_servers(servers, monitor.head)
                 if not monitor.is_final:
                     workers.check_quorum()
+                    auditors.poll(has_trained=bool(monitor.head and monitor.head.round))
             if monitor.is_final:
                 wait_for_workers(_REPORT_TIMEOUT_SECONDS)  # for their timings and the last evaluation
             with Client(self.config) as client:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from pullpush.config import Config
+from pullpush.launcher.auditors import create_auditor_process
 from pullpush.launcher.initial_model import write_initial_model
 from pullpush.launcher.local.local_cluster import has_stored_final_round
 from pullpush.launcher.local.local_options import LocalOptions
@@ -38,7 +39,11 @@ def run_script(
             return process
 
         processes = [create_process(index, run.config.worker_hosts[index]) for index in indices]
-        return run.execute(processes, create_process, policy, {}, evaluator_command)
+        logs = run.cluster.log_directory
+        auditors = [create_auditor_process(run.config, name, command, logs) for name in run.config.auditors]
+        for auditor in auditors:
+            auditor.environment |= environment
+        return run.execute(processes, create_process, policy, {}, evaluator_command, auditors)
 
 
 def _check_baseline_model(config: Config) -> None:

@@ -1,0 +1,33 @@
+"""Puts CUDA tensors on the CPU, while `pullpush init` takes the initial model from a script on a host with no GPU."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch.overrides import TorchFunctionMode
+
+
+def _replace_device(value: object) -> object:
+    is_cuda = isinstance(value, str | torch.device) and str(value).partition(":")[0] == "cuda"
+    return "cpu" if is_cuda else value
+
+
+class _CpuMode(TorchFunctionMode):
+    def __torch_function__(
+        self, function: Callable[..., Any], types: object, arguments: Sequence[Any] = (), options: Any = None
+    ) -> Any:
+        options = {name: _replace_device(value) for name, value in (options or {}).items()}
+        if function in (torch.Tensor.cuda, torch.Tensor.pin_memory):
+            return arguments[0]
+        if isinstance(options.get("device"), int):
+            options["device"] = "cpu"
+        if function in (torch.Tensor.to, torch._C._nn._parse_to):
+            arguments = ["cpu" if type(value) is int else _replace_device(value) for value in arguments]
+        return function(*arguments, **options)
+
+
+def redirect_cuda() -> None:
+    """Lasts for the rest of the process, which ends at the construction of its Worker."""
+    _CpuMode().__enter__()  # type: ignore[no-untyped-call]
+    torch.cuda.set_device = lambda device: None
+    torch.serialization.register_package(0, lambda _: None, lambda storage, _: storage)  # For `torch.load`.
