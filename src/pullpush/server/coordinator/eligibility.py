@@ -10,6 +10,7 @@ from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.server_list import check_address
+from pullpush.protocol.server_probes import ServerFindings
 from pullpush.server.commit_log.interface import LEASE_SECONDS, CommitLog
 from pullpush.server.coordinator.instance_check import InstanceCheck
 from pullpush.server.coordinator.peer_watch import PeerWatch
@@ -37,10 +38,13 @@ class Eligibility:
         )
         self.config_error: tuple[ClusterFile, str] | None = None
         """The cluster file with which the last recovery failed, and why."""
+        self.findings = ServerFindings()
+        """Those of the current leader, or of the last one."""
         self._yielded_at = -math.inf
         self._yield_reason = ""
         service.add_message_route(routes.SUSPECTS, self._handle_suspects)
         service.add_message_route(routes.SUBSCRIBERS, self._handle_subscribers)
+        service.add_message_route(routes.SET_FINDINGS, self._handle_set_findings)
 
     async def run(self) -> None:
         """Never returns."""
@@ -58,12 +62,13 @@ class Eligibility:
         self.watch.set_eligible(problem is None)
         if problem and self.watch.has_eligible_peer(must_answer=True):
             raise UnavailableError(problem)
-        # A coordinator that yields stays eligible, in case no other can lead.
+        # A coordinator that has yielded becomes eligible again, in case no other can lead.
         now = time.monotonic()
         may_yield = is_elected and now > self._yielded_at + YIELD_INTERVAL_SECONDS
         if may_yield and (reason := self._find_yield_reason()) and self.watch.has_eligible_peer(must_answer=True):
             self._yielded_at, self._yield_reason = now, reason
         if now < self._yielded_at + YIELD_SECONDS:
+            self.watch.set_eligible(False)  # So that a successor need not wait for the lease.
             raise UnavailableError(self._yield_reason)
 
     def _find_yield_reason(self) -> str | None:
@@ -73,7 +78,13 @@ class Eligibility:
             return f"{config.path} has a lower run.revision than a replica's file, and round 0 fixes its settings"
         if self._isolation.is_isolated:
             return f"a quorum of the workers reaches another coordinator, but not {self._service.name}"
+        if self._service.name in self.findings.slow_servers:
+            return f"{self._service.name} is much slower than another coordinator"
         return None
+
+    async def _handle_set_findings(self, call: Call, findings: ServerFindings) -> bool:
+        self.findings = findings
+        return True
 
     async def _handle_suspects(self, call: Call, _: None) -> set[str]:
         return self.watch.suspects

@@ -30,10 +30,12 @@ from pullpush.server.coordinator.recovery import RunState, recover_run
 from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.roster_requests import RosterRequests
+from pullpush.server.coordinator.server_watch import ServerWatch
 from pullpush.server.coordinator.status import PAUSE_SECONDS
 from pullpush.server.coordinator.status_confirmation import read_confirmed_status
 from pullpush.server.coordinator.subscriptions import Subscriptions
 from pullpush.server.coordinator.term import Term
+from pullpush.server.link_meter import LinkMeter
 from pullpush.server.server_list_route import serve_server_list
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.transport.client import WORKER_HEADER
@@ -80,6 +82,7 @@ class Coordinator(Service):
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
         self.add_message_route(routes.RETRY, self._handle_retry)
         serve_audits(self, self._get_leader, self._confirm_leadership)
+        LinkMeter(self)
         serve_server_list(self)
 
     def get_manifest(self) -> Manifest | None:
@@ -185,7 +188,7 @@ class Coordinator(Service):
             failure = await recover_failure(term, view)
             subscriptions = self._subscriptions
             self._leader = Leader(term, view, failure, subscriptions.connected, subscriptions.send_announcement)
-            await self._leader.run()
+            await race(self._leader.run(), ServerWatch(term, self._leader.collector, self._eligibility).run())
         finally:
             term.end()
             self._term = None

@@ -25,7 +25,8 @@ def create_status(
     head = term.run.head.commit
     state, reason = _describe_state(term, collector, is_finished)
     revoked = term.service.roster.find_revoked_indices(term.run.revocations)
-    lost = [server.name for server in config.get_servers("aggregator") if server.name not in collector.links.live]
+    known_names = collector.links.live.keys() | collector.links.avoided.keys()
+    lost = [server.name for server in config.get_servers("aggregator") if server.name not in known_names]
     return RunStatus(
         leader=term.service.name,
         state=state,
@@ -40,6 +41,7 @@ def create_status(
         revoked=sorted(revoked),
         remaining_seconds=None if round_seconds is None else round_seconds * (config.run.rounds - head.schedule_round),
         hosts=hosts,
+        slow_servers=collector.links.avoided,
         membership_problem=membership_problem,
     )
 

@@ -1,0 +1,105 @@
+"""The leader's measurements of the other servers. No worker takes part in them."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterable, Sequence, Set
+
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
+from pullpush.config import ServerSpec
+from pullpush.protocol import routes
+from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, SlowServer
+from pullpush.server.coordinator.server_verdicts import Load, is_host_bottleneck, plan_comparison, select_witness
+from pullpush.server.link_meter import ECHO_TIMEOUT_SECONDS, MAX_PROBE_SECONDS, find_unreachable_servers
+from pullpush.transport.client import Transport
+
+CONFIRMATION_COUNT = 2
+"""A finding needs this many consecutive measurements that all show it."""
+
+
+async def probe_server(
+    transport: Transport, witness: ServerSpec | None, target: ServerSpec, load: Load
+) -> ProbeResult | None:
+    """Returns None unless both servers answer."""
+    with contextlib.suppress(*TRANSIENT_ERRORS):
+        if witness:
+            order = ProbeOrder(target.name, load.byte_count)
+            return await transport.call(witness.name, routes.PROBE_SERVER, order, idle_seconds=MAX_PROBE_SECONDS)
+    return None
+
+
+async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], load: Load) -> dict[ServerSpec, float]:
+    """Probes all `servers` at once, inside their sites if possible. A rate is low if either end is slow."""
+    results = await gather_all(
+        probe_server(transport, select_witness(target, [*servers[index:], *servers[:index]]), target, load)
+        for index, target in enumerate(servers)
+    )
+    return {server: result.rate for server, result in zip(servers, results, strict=True) if result}
+
+
+async def _compare_server(
+    transport: Transport, suspect: ServerSpec, rates: dict[ServerSpec, float], suspects: Set[str], load: Load
+) -> SlowServer | None:
+    """Returns the measurement if `suspect` is slower than a substitute in each of several alternating probes."""
+    if not (comparison := plan_comparison(suspect, rates, suspects)):
+        return None
+    witness, substitute = comparison
+    is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
+    for _ in range(CONFIRMATION_COUNT):
+        own = await probe_server(transport, witness, suspect, load)
+        if not own or (is_borrowing and not is_host_bottleneck(own.rate, own.peak_upload_rate)):
+            return None
+        other = await probe_server(transport, witness, substitute, load)
+        if not (other and load.is_slower(own.rate, other.rate)):
+            return None
+        finding = SlowServer(own.rate, substitute.name, other.rate)
+    return finding
+
+
+async def find_slow_servers(
+    transport: Transport, servers: Sequence[ServerSpec], load: Load
+) -> AsyncIterator[tuple[str, SlowServer]]:
+    """Yields the slow ones among `servers`. The coordinators come last, since a slow leader's term then ends."""
+    rates = await _measure_rates(transport, servers, load)
+    suspects = [server for server, rate in rates.items() if load.is_slower(rate, max(rates.values()))]
+    names = {server.name for server in suspects}
+    # One at a time, since they may share a link.
+    for suspect in sorted(suspects, key=lambda server: (server.role != "aggregator", rates[server])):
+        if finding := await _compare_server(transport, suspect, rates, names, load):
+            del rates[suspect]
+            yield suspect.name, finding
+
+
+async def check_pairs(transport: Transport, pairs: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bool]:
+    """Returns whether the first server of each pair reaches the second.
+
+    It leaves out a failed pair unless both servers answer this one promptly, as they do not if they are overloaded.
+    """
+    targets: dict[str, list[str]] = {}
+    for source, target in pairs:
+        targets.setdefault(source, []).append(target)
+    results = {}
+
+    async def check_source(source: str) -> None:
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            names = targets[source]
+            failed = await transport.call(source, routes.PING_SERVERS, names, idle_seconds=2 * ECHO_TIMEOUT_SECONDS)
+            results.update({(source, target): target not in failed for target in names})
+
+    names = list(set(targets).union(*targets.values()))
+    silent, _ = await asyncio.gather(
+        find_unreachable_servers(transport, names, ECHO_TIMEOUT_SECONDS / 4), gather_all(map(check_source, targets))
+    )
+    return {pair: is_reachable for pair, is_reachable in results.items() if is_reachable or silent.isdisjoint(pair)}
+
+
+async def find_cuts(transport: Transport, aggregators: Sequence[ServerSpec]) -> frozenset[tuple[str, str]]:
+    """Returns the pairs of `aggregators` in different sites of which the first repeatedly cannot reach the second."""
+    pairs = [
+        (source.name, target.name)
+        for source in aggregators
+        for target in aggregators
+        if source.site != target.site and source.host != target.host
+    ]
+    for _ in range(CONFIRMATION_COUNT):
+        pairs = [pair for pair, is_reachable in (await check_pairs(transport, pairs)).items() if not is_reachable]
+    return frozenset(pairs)

@@ -1,0 +1,118 @@
+"""Pure decisions on which servers are slow or cut, and on who measures whom. See journal/slow-hosts.md."""
+
+import statistics
+from collections import Counter, deque
+from collections.abc import Collection, Hashable, Mapping, Sequence, Set
+from typing import NamedTuple
+
+from pullpush.config import ServerSpec
+
+SLOW_FACTOR = 3
+RECOVERED_FACTOR = 2
+"""A substitute carries twice its own load, so a server that is less than twice as slow is worth using."""
+MIN_DELAY_SECONDS = 0.5
+MIN_DELAY_FRACTION = 0.1
+"""Of a round. A server that adds less than this, or than MIN_DELAY_SECONDS, is not slow at any rate."""
+THROUGHPUT_FRACTION = 0.9
+RECOVERY_CHECK_COUNT = 3
+MAX_RECOVERY_CHECK_COUNT = 96
+
+
+class Load(NamedTuple):
+    """What an aggregator exchanges with its workers in a round, and how long they train."""
+
+    byte_count: int
+    round_seconds: float
+
+    def is_slower(self, rate: float, reference_rate: float, factor: float = SLOW_FACTOR) -> bool:
+        """Returns whether `rate` is below `reference_rate` by `factor`, and that would delay a round."""
+        delay_seconds = self.byte_count / rate - self.byte_count / reference_rate
+        min_delay_seconds = max(MIN_DELAY_SECONDS, MIN_DELAY_FRACTION * self.round_seconds)
+        return factor * rate < reference_rate and delay_seconds * SLOW_FACTOR / factor > min_delay_seconds
+
+
+class Comparison(NamedTuple):
+    """`witness` measures a suspect and `substitute`, over paths of which the suspect's is not the longer one."""
+
+    witness: ServerSpec
+    substitute: ServerSpec
+
+
+def select_witness(target: ServerSpec, servers: Sequence[ServerSpec]) -> ServerSpec | None:
+    """Returns the first of `servers` on another host, in the site of `target` if there is one."""
+    others = [server for server in servers if server.host != target.host]
+    candidates = [server for server in others if server.site == target.site] or others
+    return candidates[0] if candidates else None
+
+
+def plan_comparison(suspect: ServerSpec, rates: Mapping[ServerSpec, float], suspects: Set[str]) -> Comparison | None:
+    """Returns None if there are too few hosts to tell a slow server from a slow witness."""
+    others = [server for server in rates if server.host != suspect.host]
+    others.sort(key=lambda server: (server.site != suspect.site, -rates[server]))
+    witnesses = sorted(others, key=lambda server: server.name in suspects)
+    for substitute in (server for server in others if server.role == suspect.role):
+        for witness in witnesses:
+            if witness.host != substitute.host and (witness.site != substitute.site or witness.site == suspect.site):
+                return Comparison(witness, substitute)
+    return None
+
+
+def is_host_bottleneck(rate: float, peak_upload_rate: float) -> bool:
+    """Returns whether an aggregator's workers are limited to about `rate` too, or no longer upload at all.
+
+    If they upload faster, what is slow is the link between the sites, which a borrowed aggregator would load more.
+    """
+    return peak_upload_rate < RECOVERED_FACTOR * rate
+
+
+def select_cut_aggregators(
+    aggregators: Collection[ServerSpec], cuts: Set[tuple[str, str]], leader_site: str
+) -> tuple[dict[str, list[str]], bool]:
+    """Returns the aggregators to avoid, each with those that it is cut from, and whether other cuts remain.
+
+    Those that remain are between other sites than `leader_site`, so owners in `leader_site` bypass them.
+    """
+    sites = {server.name: server.site for server in aggregators}
+    pairs = {frozenset(pair) for pair in cuts if sites.keys() >= set(pair)}
+    avoided = {}
+    while pairs:
+        counts = Counter(name for pair in pairs for name in pair)
+        lowest_counts = {site: min(counts[name] for name in sites if sites[name] == site) for site in sites.values()}
+        candidates = [name for name in counts if counts[name] > lowest_counts[sites[name]]]
+        if not candidates and lowest_counts.get(leader_site) == 0:
+            break
+        worst = max(candidates or counts, key=lambda name: (counts[name], sites[name] != leader_site, name))
+        avoided[worst] = sorted(name for pair in pairs if worst in pair for name in pair - {worst})
+        pairs = {pair for pair in pairs if worst not in pair}
+        del sites[worst]
+    return avoided, bool(pairs)
+
+
+class ThroughputHistory:
+    """The recent rounds' throughput. Workers can lower it, so a drop starts probes and decides nothing."""
+
+    def __init__(self) -> None:
+        self._values: deque[float] = deque(maxlen=9)
+
+    def add_round(self, throughput: float) -> bool:
+        """Returns whether `throughput` is the first, or clearly below the recent median."""
+        has_dropped = not self._values or throughput < THROUGHPUT_FRACTION * statistics.median(self._values)
+        self._values.append(throughput)
+        return has_dropped
+
+
+class RecoveryChecks:
+    """Counts consecutive passed checks. Each further finding about the same key needs twice as many."""
+
+    def __init__(self) -> None:
+        self._passed_counts = Counter[Hashable]()
+        self._recovery_counts = Counter[Hashable]()
+
+    def add_check(self, key: Hashable, has_passed: bool | None) -> bool:
+        """Returns whether the server or the cut `key` has now recovered."""
+        self._passed_counts[key] = self._passed_counts[key] + 1 if has_passed else 0
+        if self._passed_counts[key] < min(RECOVERY_CHECK_COUNT << self._recovery_counts[key], MAX_RECOVERY_CHECK_COUNT):
+            return False
+        del self._passed_counts[key]
+        self._recovery_counts[key] += 1
+        return True

@@ -1,0 +1,156 @@
+"""The leader's decisions on slow and cut servers, against a model of the hosts' links."""
+
+import asyncio
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from pullpush.config import ServerSpec
+from pullpush.errors import UnavailableError
+from pullpush.protocol import routes
+from pullpush.protocol.server_probes import ProbeResult
+from pullpush.server.coordinator.server_probes import find_cuts, find_slow_servers
+from pullpush.server.coordinator.server_verdicts import (
+    MAX_RECOVERY_CHECK_COUNT,
+    RECOVERED_FACTOR,
+    Load,
+    RecoveryChecks,
+    ThroughputHistory,
+    select_cut_aggregators,
+)
+
+HOST_RATE = 250e6
+SITE_RATE = 125e6
+LOAD = Load(byte_count=200_000_000, round_seconds=13)
+
+
+def create_servers(hosts):
+    """A host's name begins with its site. Each has an aggregator, and `a1`, `b1` and `c1` a coordinator too."""
+    roles = [("aggregator", host) for host in hosts] + [("coordinator", host) for host in ("a1", "b1", "c1")]
+    return [
+        ServerSpec(name=f"{role}-{host}", role=role, site=host[0], host=host, port=1)
+        for role, host in roles
+        if host in hosts
+    ]
+
+
+TWO_PER_SITE = create_servers([site + number for site in "abcd" for number in "12"])
+ONE_PER_SITE = create_servers(["a1", "b1", "c1", "d1"])
+AGGREGATORS = [server for server in TWO_PER_SITE if server.role == "aggregator"]
+
+
+def list_slow_names(servers, rates, load=LOAD, get_factor=lambda target: 1):
+    """`rates` has those of the hosts and of the sites' links that differ from the defaults."""
+    specs = {server.name: server for server in servers}
+
+    async def call(witness, route, order, **options):
+        ends = specs[witness], specs[order.target]
+        limits = [rates.get(end.host, HOST_RATE) for end in ends]
+        limits += [rates.get(end.site, SITE_RATE) for end in ends if ends[0].site != ends[1].site]
+        return ProbeResult(min(limits) * get_factor(order.target), peak_upload_rate=limits[1])
+
+    async def collect_names():
+        return {name async for name, _ in find_slow_servers(SimpleNamespace(call=call), servers, load)}
+
+    return asyncio.run(collect_names())
+
+
+@pytest.mark.parametrize("servers", [TWO_PER_SITE, ONE_PER_SITE, create_servers(["a1", "b1", "c1"])])
+def test_every_server_of_a_slow_host_is_found_and_no_other(servers):
+    for host in {server.host for server in servers}:
+        assert list_slow_names(servers, {host: 1e6}) == {server.name for server in servers if server.host == host}
+
+
+def test_two_slow_hosts_are_found():
+    assert list_slow_names(TWO_PER_SITE, {"a2": 1e6, "b2": 20e6}) == {"aggregator-a2", "aggregator-b2"}
+
+
+@pytest.mark.parametrize(
+    ("servers", "rates"),
+    [
+        (TWO_PER_SITE, {server.host: 1e6 for server in TWO_PER_SITE}),
+        (ONE_PER_SITE, {server.host: 1e6 for server in ONE_PER_SITE}),
+        (TWO_PER_SITE, {"d2": HOST_RATE / 2.5}),
+        (TWO_PER_SITE, {"d": 1e6}),  # Borrowing would send all of the site's uploads over its slow link.
+        (ONE_PER_SITE, {"d": 1e6}),
+        (TWO_PER_SITE, {"d1": 20e6, "d2": 20e6}),
+        (create_servers(["a1", "b1"]), {"a1": 1e6}),  # No third host can tell which of the two is slow.
+    ],
+)
+def test_no_server_is_slow_without_a_much_faster_substitute(servers, rates):
+    assert list_slow_names(servers, rates) == set()
+
+
+def test_slow_link_that_does_not_delay_a_round_is_ignored():
+    assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, Load(byte_count=100_000, round_seconds=1)) == set()
+    assert list_slow_names(TWO_PER_SITE, {"d2": 10e6}, Load(LOAD.byte_count, round_seconds=600)) == set()
+
+
+def test_server_that_is_slow_in_only_some_probes_is_kept():
+    factors = itertools.cycle([0.01, 0.01, 1])
+
+    def get_factor(target):
+        return next(factors) if target == "aggregator-d2" else 1
+
+    assert list_slow_names(TWO_PER_SITE, {}, get_factor=get_factor) == set()
+
+
+@pytest.mark.parametrize("load", [LOAD, Load(10_000_000, 1)])
+def test_rate_at_which_a_server_recovers_is_well_above_that_at_which_it_is_slow(load):
+    rates = [HOST_RATE / 1.02**exponent for exponent in range(400)]
+    highest_slow_rate = max(rate for rate in rates if load.is_slower(rate, HOST_RATE))
+    assert load.is_slower(1.3 * highest_slow_rate, HOST_RATE, RECOVERED_FACTOR)
+
+
+def test_each_relapse_doubles_the_checks_for_a_recovery():
+    checks = RecoveryChecks()
+    assert not any(checks.add_check("server", has_passed) for has_passed in [True, True, False] * 10)
+    counts = [next(count for count in itertools.count(1) if checks.add_check("server", True)) for _ in range(8)]
+    assert counts == [3, 6, 12, 24, 48, *[MAX_RECOVERY_CHECK_COUNT] * 3]
+
+
+def test_lasting_drop_of_the_throughput_asks_for_a_few_surveys():
+    history = ThroughputHistory()
+    assert [history.add_round(100) for _ in range(9)] == [True] + [False] * 8
+    assert [history.add_round(70) for _ in range(9)] == [True] * 5 + [False] * 4
+
+
+def create_cuts(first_hosts, second_hosts):
+    pairs = itertools.product(first_hosts.split(), second_hosts.split())
+    return {(f"aggregator-{first}", f"aggregator-{second}") for first, second in pairs}
+
+
+@pytest.mark.parametrize(
+    ("servers", "cuts", "expected_hosts", "has_other_cuts"),
+    [
+        (TWO_PER_SITE, create_cuts("b2", "a2 c2 d2"), {"b2"}, False),
+        (TWO_PER_SITE, create_cuts("a2", "b1 b2 c1 c2 d1 d2"), {"a2"}, False),
+        (TWO_PER_SITE, create_cuts("a2", "b2"), {"b2"}, False),
+        (TWO_PER_SITE, create_cuts("b1 b2", "c1 c2"), set(), True),
+        (TWO_PER_SITE, create_cuts("b1 b2", "c1 c2") | create_cuts("d2", "a1 a2"), {"d2"}, True),
+        (ONE_PER_SITE, create_cuts("b1", "c1"), set(), True),
+        (ONE_PER_SITE, create_cuts("a1", "b1 c1 d1"), {"a1"}, False),
+        (ONE_PER_SITE, create_cuts("b2", "c1"), set(), False),
+    ],
+)
+def test_aggregator_is_avoided_unless_owners_in_site_a_bypass_the_cut(servers, cuts, expected_hosts, has_other_cuts):
+    avoided, has_cuts = select_cut_aggregators([spec for spec in servers if spec.role == "aggregator"], cuts, "a")
+    assert ({name.removeprefix("aggregator-") for name in avoided}, has_cuts) == (expected_hosts, has_other_cuts)
+
+
+def test_only_repeated_failures_between_aggregators_that_answer_the_leader_are_cuts():
+    lasting_cuts = create_cuts("b2", "c2 d2")
+    brief_cuts = create_cuts("a1", "b1")
+
+    async def fetch(name, path, body):
+        if name == "aggregator-d1":
+            raise UnavailableError(name)
+
+    async def call(source, route, names, **options):
+        assert route is routes.PING_SERVERS
+        failed = {name for name in names if (source, name) in lasting_cuts | brief_cuts or name == "aggregator-d1"}
+        brief_cuts.difference_update((source, name) for name in names)
+        return failed
+
+    assert asyncio.run(find_cuts(SimpleNamespace(call=call, fetch=fetch), AGGREGATORS)) == lasting_cuts
