@@ -1,16 +1,20 @@
 """What the readers make of the audit events in a run's records."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from pullpush.errors import DegradedRunError
 from pullpush.inspection.audits import list_audit_rows
 from pullpush.inspection.outcome import check_run_outcome
+from pullpush.inspection.overview import Overview
+from pullpush.inspection.overview_text import format_overview
 from pullpush.inspection.report import render_report
 from pullpush.inspection.run_statistics import RunStatistics
 from pullpush.inspection.summary import summarize_statistics
 from pullpush.protocol.audit import AuditEvent
 from pullpush.protocol.membership import Membership
+from pullpush.protocol.messages import RunStatus
 from tests.inspection.histories import read_records
 
 
@@ -58,3 +62,10 @@ def test_short_run_without_a_passed_audit_has_a_warning(archive):
         [],
         "no worker has passed an audit, so none is verified",
     )
+
+
+def test_status_names_a_slow_server_with_its_host():
+    fields = {field.name: 0 for field in msgspec.structs.fields(RunStatus) if field.required}
+    fields |= {"state": "collecting", "leader": "coordinator-0", "revoked": [], "slow_servers": {"aggregator-4": "cut"}}
+    overview = Overview(state="collecting", reason="", leader=RunStatus(**fields), server_hosts={"aggregator-4": "b"})
+    assert "Slow        aggregator-4 on b is not used: cut" in format_overview(overview)

@@ -142,6 +142,8 @@ def _describe_overview(overview: Overview) -> Iterator[Metric]:
     if overview.audits:
         yield from _describe_audits(overview.audits, overview.round or 0)
     if leader := overview.leader:
+        slow_values = {name: int(name in leader.slow_servers) for name in overview.servers}
+        yield _create_gauges("server_slow", "1 if the leader avoids the server as slow or cut.", "server", slow_values)
         yield _create_gauge("quorum", "Contributions that a commit needs.", leader.quorum)
         yield _create_gauge("contributions", "Complete contributions to the open round.", leader.contribution_count)
         yield _create_gauge("revoked_workers", "Workers that the operator has revoked.", len(leader.revoked))

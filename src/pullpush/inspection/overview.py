@@ -66,6 +66,7 @@ class Overview(Struct, kw_only=True):
     site_sizes: dict[str, int] = {}
     servers: dict[str, bool] = {}
     """Whether each server answers both this machine and the leader."""
+    server_hosts: dict[str, str] = {}
     replicas: dict[str, ReplicaOverview] = {}
     removed_replicas: list[str] = []
     """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
@@ -160,6 +161,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
         config = client.config or config
         health = asyncio.run(probe_servers(config))
     overview.finish_by = config.run.finish_by
+    overview.server_hosts = {name: spec.host for name, spec in config.servers.items()}
     unreachable = set(health.problems)
     full_names = sorted(name for name, status in health.replicas.items() if status.free_bytes < _MIN_FREE_BYTES)
     has_coordinator = any(server.name not in unreachable for server in config.get_servers("coordinator"))

@@ -57,6 +57,8 @@ def format_overview(overview: Overview) -> str:
         rows += list_audit_rows(overview.audits, overview.round or 0)
     if leader or is_open:
         rows.append(("Unreachable", ", ".join(name for name, is_up in overview.servers.items() if not is_up)))
+    for name, reason in leader.slow_servers.items() if leader else ():
+        rows.append(("Slow", f"{name} on {overview.server_hosts.get(name, 'a new host')} is not used: {reason}"))
     for name, replica in overview.replicas.items():
         if replica.free_bytes is not None:
             details = ["empty" if replica.round is None else f"round {replica.round}"]

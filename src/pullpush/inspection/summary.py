@@ -155,6 +155,7 @@ def write_run_outputs(
         summary["revoked"] = sorted(client.get_revoked_workers().union(head.revoked))
         if (membership := records[-1].membership) and membership.roster:
             summary["revoked_hosts"] = sorted(membership.roster.find_revoked_hosts(client.get_revocations()))
+            summary["convicted_hosts"] = sorted(membership.roster.convicted_hosts)
     for evaluation in gate.read_evaluations([head]):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
         summary["held_out_metrics"] = evaluation.metrics

@@ -30,10 +30,11 @@ class _Summary(msgspec.Struct):
     """Release 0.1.0 wrote neither this key nor revocation files."""
     revoked_hosts: tuple[str, ...] | None = None
     """Releases up to 0.2.3 did not write it."""
+    convicted_hosts: tuple[str, ...] = ()
 
 
 def find_revoked_hosts(config: Config) -> set[str]:
-    """Returns the revoked hosts of the run beside `config`. Raises ConfigError if they are uncertain."""
+    """Returns the revoked and convicted hosts of the run beside `config`. Raises ConfigError if they are uncertain."""
     revocations, roster, is_known = _read_all_sources(config)
     if not is_known:
         raise ConfigError(
@@ -60,7 +61,15 @@ def find_revoked_hosts(config: Config) -> set[str]:
                 f"{config.path}: an earlier release revoked worker {index}, {problem}. Then name the host that had "
                 f"that index, by appending two lines such as {entry} to this file"
             )
-    return hosts
+    # A pardon can still undo a conviction in its own run, so no file of that run lists it as a revocation.
+    source = roster or _read_summary(config)
+    return hosts.union(source.convicted_hosts if source else ())
+
+
+def _read_summary(config: Config) -> _Summary | None:
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        return msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
+    return None
 
 
 def update_revocation_records(config: Config) -> Config:
@@ -99,8 +108,7 @@ def _read_all_sources(config: Config) -> tuple[set[Revocation], Roster | None, b
     revocations: set[Revocation] = {*read_revocations(config), *config.revoked_workers, *config.revoked_hosts}
     is_stated = config.run.revoked_workers is not None
     is_known = is_stated or not (is_first_release_file(config.path) and config.credentials_directory.is_dir())
-    with contextlib.suppress(FileNotFoundError, ValueError):
-        summary = msgspec.json.decode(config.resolve_path(SUMMARY_FILE_NAME).read_bytes(), type=_Summary)
+    if summary := _read_summary(config):
         revocations.update(summary.revoked or () if summary.revoked_hosts is None else (), summary.revoked_hosts or ())
         is_known = is_stated or summary.revoked is not None
     roster = None
