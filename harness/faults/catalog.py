@@ -13,6 +13,7 @@ import psutil
 
 from harness.faults import (
     archives,
+    catch_up,
     cluster_files,
     interventions,
     lost_state,
@@ -446,6 +447,26 @@ _register_change(
     lost_copy_count=1,
     can_overlap=False,
 )
+for _state in ("killed", "running"):
+    _register_change(
+        f"replaced every {_state} server host during catch-up",
+        catch_up.replace_hosts_during_catch_up,
+        _state,
+        resource="servers",
+        lost_copy_count=2,
+        can_overlap=False,
+        needs_intact_disks=True,
+    )
+for _state in ("killed", "paused"):
+    _register_kind(
+        f"only complete replica {_state}",
+        catch_up.lose_replicas_during_catch_up,
+        _state,
+        resource="servers",
+        lost_copy_count=2,
+        can_overlap=False,
+        needs_intact_disks=True,
+    )
 for _disk in ("copied", "empty"):
     _register_change(
         f"moved majority with {_disk} disks",

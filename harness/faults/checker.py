@@ -17,6 +17,7 @@ from harness.faults.history import (
     Answered,
     ArchiveVerified,
     Configured,
+    CopiesReported,
     Crashed,
     Fault,
     Finished,
@@ -158,6 +159,13 @@ def check_durability(evidence):
             copy_count = len(set(event.holders) & set(replicas))
             if copy_count + lost_copy_count < get_majority(replicas):
                 yield f"{event.actor} saw round {number} while it was on {copy_count} disks of {replicas}"
+
+
+def check_reported_copies(evidence):
+    """P1: no replica counts for a round that it lacks, and no operator is told that one on a minority is safe."""
+    for event in evidence.events[CopiesReported]:
+        for number, copy_count in itertools.islice(event.copy_counts.items(), 3):
+            yield f"{event.claim} while round {number} was on {copy_count} of the {event.required_count} required disks"
 
 
 def check_order(evidence):
@@ -387,6 +395,7 @@ def check_coverage(evidence):
 
 CHECKS = (
     check_durability,
+    check_reported_copies,
     check_order,
     check_quorum,
     check_average,

@@ -10,8 +10,16 @@ from pathlib import Path
 
 from harness.faults.checker import Evidence
 from harness.faults.cluster_processes import SERVER_ROLES, ClusterProcesses
-from harness.faults.disk import summarize_disk
-from harness.faults.history import Answered, Crashed, HistoryReader, MembershipRead, Observed, StatusRead
+from harness.faults.disk import list_stored_rounds, summarize_disk
+from harness.faults.history import (
+    Answered,
+    CopiesReported,
+    Crashed,
+    HistoryReader,
+    MembershipRead,
+    Observed,
+    StatusRead,
+)
 from pullpush import Client, ConfigError, UnavailableError
 from pullpush.launcher.etcd.gateway import EtcdGateway
 
@@ -273,20 +281,41 @@ class FaultCluster(ClusterProcesses):
 
         return self.wait_until(find_leader, "etcd has a leader")
 
-    def wait_for_replicas(self):
-        """Returns once every replica is ready and has the rounds that were committed before this call."""
+    def wait_for_replicas(self, *, is_head_enough=False):
+        """Returns once every replica is ready and has the rounds that were committed before this call.
+
+        With `is_head_enough`, a replica may still be copying those before its snapshot.
+        """
         self.poll()
         expected_round = self.head_round
         with Client(self.config.path) as client:
 
             def is_caught_up():
-                statuses = client.get_replica_statuses().values()
+                statuses = client.get_replica_statuses()
+                for name, status in statuses.items():
+                    if status and status.is_ready:
+                        self._record_claimed_rounds(name, status)
                 return all(
                     status and status.is_ready and status.head and status.head.round >= expected_round
-                    for status in statuses
-                )
+                    for status in statuses.values()
+                ) and (is_head_enough or not any(status.missing_rounds for status in statuses.values()))
 
             self.wait_until(is_caught_up, f"every replica has round {expected_round}")
+
+    def _record_claimed_rounds(self, name, status):
+        """Leaves out a replica that may not have noticed its damage yet, or that has left or moved meanwhile."""
+        directory = self.config.get_data_directory(name)
+        if not (self.has_other_faults or any(directory in path.parents for path in self.damaged_files)):
+            missing = {number for first, last in status.missing_rounds for number in range(first, last + 1)}
+            claimed = set(range(status.head_round + 1)) - missing
+            self.record_copies(f"{name} reported a copy", claimed, [name], 1)
+
+    def record_copies(self, claim, rounds, names, required_count):
+        """Records on how many disks of the replicas `names` the `rounds` are, if that is under `required_count`."""
+        stored = [list_stored_rounds(self.config.get_data_directory(name)) for name in names]
+        counts = {number: sum(number in other for other in stored) for number in sorted(rounds)}
+        copy_counts = {number: count for number, count in counts.items() if count < required_count}
+        self.recorder.record(CopiesReported(claim=claim, required_count=required_count, copy_counts=copy_counts))
 
     def has_etcd_quorum(self):
         members = self.config.get_servers("etcd")

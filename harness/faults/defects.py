@@ -24,6 +24,7 @@ from pullpush.server.coordinator.replica_group import ReplicaGroup
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.membership_register import MembershipRegister
+from pullpush.server.replica.missing_rounds import MissingRounds
 from pullpush.storage import replica_source
 from pullpush.worker import array_worker
 from pullpush.worker.array_worker import ArrayWorker
@@ -235,3 +236,8 @@ def delay_announcement(name):
         await asyncio.sleep(0.5)
 
     leader.commit_record = commit_and_sleep
+
+
+def hide_missing_rounds(name):
+    """A replica that has skipped rounds reports every round."""
+    MissingRounds.get_ranges = lambda self: ()

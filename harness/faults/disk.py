@@ -77,6 +77,15 @@ def list_holders(directory, commit):
     return tuple(path.name for path in directories if all((path / "rounds" / name).exists() for name in names))
 
 
+def list_stored_rounds(directory):
+    """Returns the rounds with a record and an aggregate or, for round 0, a snapshot. It reads only the files' names."""
+    names = [path.name for path in directory.glob("rounds/*")]
+    recorded = {int(name[:8]) for name in names if name.endswith(".record")}
+    return recorded & {
+        int(name[:8]) for name in names if name.endswith(".aggregate" if int(name[:8]) else ".snapshot0")
+    }
+
+
 def read_last_position(directory):
     """Returns the resume count and the round of the newest intact record, by which records supersede each other."""
     for path in sorted(directory.glob("rounds/*.record"), reverse=True):

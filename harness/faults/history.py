@@ -129,6 +129,16 @@ class ArchiveVerified(Event):
     error: str | None = None
 
 
+class CopiesReported(Event):
+    """The run said that rounds are stored, and the injector listed the replicas' files right afterwards."""
+
+    claim: str
+    """Who said so: a replica about its own disk, or `verify` or a confirmed move about the run."""
+    required_count: int
+    copy_counts: dict[int, int]
+    """By round, for those that the claim covers and that fewer than `required_count` disks had."""
+
+
 class StatusRead(Event, kw_only=True):
     leader: str = ""
     has_head: bool = True
@@ -166,6 +176,7 @@ _DECODER = msgspec.json.Decoder(
     | Requested
     | MembershipRead
     | ArchiveVerified
+    | CopiesReported
     | StatusRead
     | Crashed
     | Fault

@@ -1,5 +1,6 @@
 """Test-only patches that a forked server or worker applies to itself: fault points, clocks and disks."""
 
+import asyncio
 import contextlib
 import ctypes
 import errno
@@ -21,6 +22,7 @@ from pullpush.server.coordinator.recovery import RunState
 from pullpush.server.coordinator.term import Term
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.membership_register import MembershipRegister
+from pullpush.server.replica.repair import RepairingSource
 from pullpush.storage.store import Store
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.downloader import Downloader
@@ -77,6 +79,7 @@ class Control(ctypes.Structure):
         ("wall_offset_seconds", ctypes.c_double),
         ("monotonic_offset_seconds", ctypes.c_double),
         ("is_disk_full", ctypes.c_bool),
+        ("is_background_copy_stalled", ctypes.c_bool),
         ("is_next_round_final", ctypes.c_bool),
     )
 
@@ -91,8 +94,21 @@ def install_instruments(role, control):
         time.time = lambda: read_wall_clock() + control.wall_offset_seconds
     if role == "replica":
         _track_synced_files(control)
+        _add_background_copy_switch(control)
     if role == "coordinator":
         _add_final_round_switch(control)
+
+
+def _add_background_copy_switch(control):
+    """Stands for a history that takes long to copy."""
+    repair_round = RepairingSource.repair_round
+
+    async def repair_once_allowed(*arguments):
+        while control.is_background_copy_stalled:
+            await asyncio.sleep(0.05)
+        await repair_round(*arguments)
+
+    RepairingSource.repair_round = repair_once_allowed
 
 
 def _add_final_round_switch(control):

@@ -4,7 +4,7 @@ import itertools
 import math
 import time
 
-from harness.faults.disk import read_last_position, read_membership_position, read_revoked
+from harness.faults.disk import list_stored_rounds, read_last_position, read_membership_position, read_revoked
 
 LAG_SECONDS = 2.0
 """How long the run goes on without the replicas that are to fall behind."""
@@ -47,6 +47,11 @@ def _list_redundant_replicas(cluster, generator):
         progress = {name: read_progress(directories[name]) for name in names}
         if max(progress.values()) > max(map(progress.get, kept_names)):
             kept_names.add(max(names, key=progress.get))
+    stored = {name: list_stored_rounds(directories[name]) for name in names}
+    for name in names:  # A kept replica may have skipped rounds.
+        unique_rounds = stored[name].difference(*(stored[kept_name] for kept_name in kept_names))
+        if any(number <= required_position[1] for number in unique_rounds):
+            kept_names.add(name)
     return [name for name in names if name not in kept_names]
 
 

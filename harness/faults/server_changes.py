@@ -73,12 +73,12 @@ def _complete_replica_change(cluster):
     cluster.committed_config = cluster.config
 
 
-def _plan_moves(cluster, sites):
+def plan_moves(cluster, sites):
     addresses = {site: cluster.create_address(site) for site in sites}
     return {name: addresses[spec.site] for name, spec in cluster.config.servers.items() if spec.site in sites}
 
 
-def _discard_former_hosts(cluster, former_names):
+def discard_former_hosts(cluster, former_names):
     cluster.confirm_edit()
     cluster.wait_for_rounds(2)
     cluster.wait_until_healthy()
@@ -88,7 +88,7 @@ def _discard_former_hosts(cluster, former_names):
 
 def replace_host(cluster, site, state="killed"):
     """Gives a site's servers a new address and empty disks. Returns the former processes, which are in `state`."""
-    hosts = _plan_moves(cluster, [site])
+    hosts = plan_moves(cluster, [site])
     if state != "running":
         (cluster.kill if state == "killed" else cluster.pause)(*hosts)
     if cluster.submit_edit(lambda document: move_servers(document, hosts)) == "refused":
@@ -107,7 +107,7 @@ def replace_one_host(state, cluster, generator):
         cluster.start(*former_names)
     yield site if former_names else "refused"
     cluster.start(*former_names)
-    cluster.defer(_discard_former_hosts, cluster, former_names)
+    cluster.defer(discard_former_hosts, cluster, former_names)
 
 
 def replace_every_host(cluster, generator):
@@ -124,7 +124,7 @@ def replace_every_host(cluster, generator):
     cluster.wait_for_readers()
     cluster.start(*former_names)
     yield "all"
-    cluster.defer(_discard_former_hosts, cluster, former_names)
+    cluster.defer(discard_former_hosts, cluster, former_names)
 
 
 def replace_every_host_during_pause(cluster, generator):
@@ -145,13 +145,13 @@ def replace_every_host_during_pause(cluster, generator):
     cluster.start(*servers, *absent)
     cluster.wait_until_healthy()
     yield "all"
-    cluster.defer(_discard_former_hosts, cluster, former_names)
+    cluster.defer(discard_former_hosts, cluster, former_names)
 
 
 def move_majority(disk, cluster, generator):
     """Most replicas' hosts fail, and get new addresses without a majority. Their disks are "copied" or "empty"."""
     replica_sites = sorted({spec.site for spec in cluster.config.get_servers("replica")})
-    hosts = _plan_moves(cluster, generator.sample(replica_sites, len(replica_sites) // 2 + 1))
+    hosts = plan_moves(cluster, generator.sample(replica_sites, len(replica_sites) // 2 + 1))
     paused = cluster.get_names("worker") if disk == "empty" else []
     if paused:  # So that `resume` gives up no round.
         cluster.pause(*paused)
@@ -172,4 +172,4 @@ def move_majority(disk, cluster, generator):
     cluster.wait_for_rounds(2)
     cluster.start(*former_names)
     yield " ".join(name for name in cluster.get_names(*SERVER_ROLES) if name in hosts)
-    cluster.defer(_discard_former_hosts, cluster, former_names)
+    cluster.defer(discard_former_hosts, cluster, former_names)

@@ -26,12 +26,14 @@ from pullpush.protocol.membership_changes import (
 )
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import Commit, Record
-from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.protocol.server_list import ServerList
 from pullpush.server.coordinator.first_membership import choose_first_membership
 from pullpush.transport import config_reload
 
 REPLICAS = "replica-0", "replica-1", "replica-2"
+NO_SKIPPED_ROUNDS = RoundCopies({}, ReplicaSets.from_names(REPLICAS))
 
 
 @pytest.fixture
@@ -147,14 +149,16 @@ def test_replicas_change_once_all_are_ready_and_a_removed_one_keeps_its_address(
     added = replace(config.servers["replica-2"], name="replica-3", host="host-d")
     edited = edit_servers(config, lambda spec: None if spec.name == "replica-2" else spec, added)
     membership = apply_files(start_run(config), config, edited)
-    assert plan_replica_change(membership, REPLICAS, REPLICAS, REPLICAS) == (
+    assert plan_replica_change(membership, REPLICAS, REPLICAS, REPLICAS, NO_SKIPPED_ROUNDS) == (
         membership,
         "the replicas change once replica-3 can be reached and have caught up",
     )
     names = (*REPLICAS[:2], added.name)
-    promoted, _ = plan_replica_change(membership, REPLICAS, REPLICAS, names)
+    promoted, _ = plan_replica_change(membership, REPLICAS, REPLICAS, names, NO_SKIPPED_ROUNDS)
     assert (promoted.replicas, promoted.leaving_replicas) == (names, (config.servers["replica-2"],))
-    assert plan_replica_change(promoted, names, names, ())[0] == replace(promoted, leaving_replicas=())
+    assert plan_replica_change(promoted, names, names, (), NO_SKIPPED_ROUNDS)[0] == replace(
+        promoted, leaving_replicas=()
+    )
 
 
 def test_server_lists_agree_on_the_newest_address_in_any_order(config):

@@ -1,12 +1,14 @@
 """Reads a run: its head, any round's model and the stream of commits."""
 
 import contextlib
+import logging
 import operator
 import time
 from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
 from typing import TYPE_CHECKING, Self
 
+from pullpush.client.copies import check_copies
 from pullpush.client.evaluations import publish_evaluation_lines, read_evaluation_lines
 from pullpush.client.local_copy import (
     find_external_source,
@@ -48,6 +50,8 @@ if TYPE_CHECKING:
     from pullpush.storage.model_state import ModelState
 
 _FAILURE_POLL_SECONDS = 2.0
+
+_logger = logging.getLogger(__name__)
 
 
 class Client:
@@ -166,8 +170,9 @@ class Client:
         """Replays the whole run and yields each record once it is checked. Raises IntegrityError at the first defect.
 
         Checks the hash chain, the quorum, that the stored aggregates and snapshots reproduce every model hash, and
-        that an archive was copied completely. If the given directory stores rounds, only its own files count.
-        `last_round` is where the rounds must end. An unfinished archive without an index needs it once, and gets one.
+        that an archive was copied completely or a run passes `check_copies`. If the given directory stores rounds, only
+        its own files count. `last_round` is where the rounds must end. An unfinished archive without an index needs it
+        once, and gets one.
         """
         from pullpush.storage.verification import verify_rounds
 
@@ -185,6 +190,27 @@ class Client:
         if not self.config:
             (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
             check_archived_evaluations(self._reader.stores[0])
+        else:
+            self.check_copies()
+
+    def check_copies(self) -> None:
+        """Waits until every round is on a majority of the replicas, which a new replica reaches after it votes.
+
+        Raises UnavailableError after `timeout_seconds`, and IntegrityError at once if no replica has some round.
+        """
+        if self.config:
+            check_copies(self._reader, self._models.get_state().slicing)
+
+    def wait_for_copies(self, poll: Callable[[], object] = lambda: None) -> None:
+        """Repeats `check_copies` and `poll` until the first passes, and logs what it waits for."""
+        while True:
+            try:
+                return self.check_copies()
+            except UnavailableError as error:
+                if isinstance(error, IntegrityError) or self._reader.is_reading_directories:
+                    raise
+                _logger.warning("Waiting, since %s", error)
+            poll()
 
     def archive(self, directory: str | PathLike[str]) -> Record:
         """Copies the run to `directory`, or extends and repairs an earlier copy there. Returns the last record."""

@@ -10,6 +10,7 @@ from pullpush.file_versions import FileVersion, get_checksum, remove_listen_addr
 from pullpush.protocol.membership import Membership, Pacing
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.roster_changes import get_roster, plan_edit
+from pullpush.protocol.round_copies import RoundCopies, describe_rounds
 from pullpush.protocol.server_list import ServerList
 
 OUTDATED_FILE_PROBLEM = (
@@ -160,6 +161,30 @@ def check_replica_moves(
         raise RefusedError("majority", f"moving {names} would leave no majority of ready replicas; {_MOVE_REMEDY}")
 
 
+def check_round_copies(committed: Membership, changed: Membership, copies: RoundCopies) -> None:
+    """Raises RefusedError if the change moves a replica that answers, and leaves one of its rounds on a minority."""
+    names = _list_lost_servers(committed, changed) & copies.held.keys()
+    minority = copies.find_minority_rounds(excluded_names=names)
+    if rounds := {number for number in minority if any(number in copies.held[name] for name in names)}:
+        raise RefusedError(
+            "majority",
+            f"moving {', '.join(sorted(names))} would leave {describe_rounds(rounds)} on a minority of the replicas; "
+            "wait until `pullpush status` shows no replica that is still copying rounds",
+        )
+
+
+def check_absent_copies(committed: Membership, changed: Membership, copies: RoundCopies) -> None:
+    """Raises RefusedError if the change moves a replica that does not answer, and may have the last copy of a round."""
+    names = _list_lost_servers(committed, changed).intersection(committed.replicas) - copies.held.keys()
+    if names and (rounds := copies.find_unavailable_rounds()):
+        raise RefusedError(
+            "majority",
+            f"no answering replica has {describe_rounds(rounds)}, so moving {', '.join(sorted(names))} may drop the "
+            "last copy; start it at its present address until the others have copied them. If its directory moves "
+            "with it, or is lost for good, repeat `pullpush init` with --allow-missing-rounds",
+        )
+
+
 def check_leader_is_kept(committed: Membership, changed: Membership) -> None:
     """Raises RefusedError if the change would take etcd's majority, or every coordinator, from a run with a leader."""
     lost_names = _list_lost_servers(committed, changed)
@@ -172,7 +197,11 @@ def check_leader_is_kept(committed: Membership, changed: Membership) -> None:
 
 
 def plan_replica_change(
-    membership: Membership, voters: Collection[str], record_names: Collection[str], ready_names: Collection[str]
+    membership: Membership,
+    voters: Collection[str],
+    record_names: Collection[str],
+    ready_names: Collection[str],
+    copies: RoundCopies,
 ) -> tuple[Membership, str | None]:
     """Returns `membership` with the replicas that the next record may have, and why those are not the listed ones.
 
@@ -185,6 +214,10 @@ def plan_replica_change(
         problem = f"the replicas change once {', '.join(waiting)} can be reached and have caught up"
     elif not ReplicaSets.from_names(voters).has_majority(listed):
         problem = f"the run keeps its replicas {', '.join(sorted(voters))}, since no majority of them is listed"
+    elif set(listed) != set(voters) and (
+        rounds := copies.find_minority_rounds(ReplicaSets.from_names(listed)) - copies.find_lost_rounds()
+    ):
+        problem = f"the replicas change once a majority of the new set has copied the rounds from {min(rounds)} on"
     leaving = tuple(spec for spec in membership.leaving_replicas if spec.name in record_names)
     return replace(membership, replicas=tuple(sorted(voters)) if problem else listed, leaving_replicas=leaving), problem
 

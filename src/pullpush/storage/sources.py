@@ -49,10 +49,10 @@ class Source(ABC):
         """Returns all slices of a round's aggregate."""
         return await gather_all(self.read_aggregate_slice(slicing, commit, index) for index in slicing.indices)
 
-    async def load_snapshot(self, state: ModelState, commit: Commit) -> None:
-        """Sets `state` to the snapshot of `commit` and checks the model hash."""
+    async def load_snapshot(self, state: ModelState, commit: Commit, first_commit: Commit | None = None) -> None:
+        """Sets `state` to the snapshot of `commit` and checks the model hash. `first_commit` is that of round 0."""
         for round_number, index in state.slicing.list_snapshot_parts(commit.round):
-            origin = commit if round_number == commit.round else (await self.read_record(round_number)).commit
+            origin = commit if round_number == commit.round else first_commit or (await self.read_record(0)).commit
             state.load_snapshot_part(round_number, index, await self.read_snapshot_part(origin, index))
         await asyncio.to_thread(state.check_hash, commit)
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,7 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 TIMINGS_FILE_NAME = "timings.jsonl"
+_WRITE_THREAD_COUNT = 16
 
 
 class Store:
@@ -58,6 +60,26 @@ class Store:
         except (FileNotFoundError, NotADirectoryError):
             return -1
         return max((int(name[:8]) for name in names if name.endswith(".record") and name[:8].isdigit()), default=-1)
+
+    def find_missing_rounds(self, slicing: Slicing, last_round: int) -> set[int]:
+        """Returns the rounds up to `last_round` that lack a file. It reads only the files' names."""
+        names = set(os.listdir(self.rounds_directory))
+
+        def has_payloads(round_number: int, prefix: str) -> bool:
+            suffixes = [f"snapshot{index}" for index in slicing.list_stored_parts(round_number)]
+            suffixes += ["aggregate"] if round_number else []
+            return f"{prefix}.abandoned" not in names and all(f"{prefix}.{suffix}" in names for suffix in suffixes)
+
+        prefixes = {name.rpartition(".")[0] for name in names if name[:8].isdigit()}
+        stored = {int(prefix[:8]) for prefix in prefixes if has_payloads(int(prefix[:8]), prefix)}
+        return {
+            number for number in range(last_round + 1) if number not in stored or f"{number:08}.record" not in names
+        }
+
+    def write_records(self, records: Sequence[Record]) -> None:
+        """Stores the records in any order, with concurrent calls of fsync."""
+        with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as pool:
+            list(pool.map(self.write_record, records))
 
     def write_record(self, record: Record) -> None:
         """Stores a record. Raises IntegrityError if its round has another intact one."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -27,13 +27,16 @@ from pullpush.protocol import routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import (
     OUTDATED_FILE_PROBLEM,
+    check_absent_copies,
     check_change,
     check_replica_moves,
+    check_round_copies,
     plan_file_change,
 )
 from pullpush.protocol.records import Record
-from pullpush.protocol.replica_view import find_newest_record
+from pullpush.protocol.replica_view import ReplicaView, find_newest_record
 from pullpush.protocol.roster_changes import find_quorum_problem
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.protocol.server_list import ServerList
 from pullpush.storage.data_origin import RUN_ID_FILE_NAME
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
@@ -59,15 +62,18 @@ class Submission(NamedTuple):
     """Whether the edit gives most replicas another host."""
 
 
-def submit_cluster_file(config: Config) -> Submission:
-    """Records the operator's file as a version, and submits it. Raises ConfigError, and changes nothing, if refused."""
+def submit_cluster_file(config: Config, *, allow_missing_rounds: bool = False) -> Submission:
+    """Records the operator's file as a version, and submits it. Raises ConfigError, and changes nothing, if refused.
+
+    With `allow_missing_rounds`, it may move a replica that does not answer and may have the last copy of a round.
+    """
     create_directory(config.credentials_directory, 0o700)
     if not (config.credentials_directory / OPERATOR.file_name).exists():
         return record_cluster_file(config)
     if not is_operator_directory(config):
         raise ConfigError(f"{config.credentials_directory} has no ca.key; run `pullpush init` where it was first run")
     with lock_file_versions(config):
-        return asyncio.run(_submit_versions(config, _read_earlier_versions(config)))
+        return asyncio.run(_submit_versions(config, _read_earlier_versions(config), allow_missing_rounds))
 
 
 def record_cluster_file(config: Config) -> Submission:
@@ -81,7 +87,7 @@ def record_cluster_file(config: Config) -> Submission:
     return _describe_submission(earlier, versions, None)
 
 
-async def _submit_versions(config: Config, earlier: list[FileVersion]) -> Submission:
+async def _submit_versions(config: Config, earlier: list[FileVersion], allow_missing_rounds: bool) -> Submission:
     servers = earlier[-1].document.servers if earlier else config.document.servers
     transport = Transport(Config(replace(config.document, servers=servers), config.path), OPERATOR)
     known = transport.known_servers
@@ -92,7 +98,7 @@ async def _submit_versions(config: Config, earlier: list[FileVersion]) -> Submis
             await _check_fixed_settings(config, source)
         versions = append_version(earlier, config.document, known.config.servers if known.server_list.servers else {})
         head = view.newest_head or _find_stored_head(config)
-        _check_versions(config, versions, head, view.find_membership(head), view.ready if view.has_majority() else ())
+        _check_versions(config, versions, head, view.find_membership(head), view, allow_missing_rounds)
         membership = (
             await _call_leader(config, transport, versions) if view.has_majority() and view.newest_head else None
         )
@@ -150,7 +156,8 @@ def _check_versions(
     versions: Sequence[FileVersion],
     head: Record | None,
     membership: Membership | None,
-    ready_names: Collection[str] = (),
+    view: ReplicaView | None = None,
+    allow_missing_rounds: bool = False,
 ) -> None:
     """Refuses what a leader would refuse, as far as the newest known membership shows that."""
     if not (head and membership and membership.servers and membership.authority == read_authority(config)):
@@ -159,7 +166,11 @@ def _check_versions(
         changed = plan_file_change(membership, versions, config)
         voters = (head.membership or membership).replicas
         check_change(membership, changed, config, voters)
-        check_replica_moves(membership, changed, voters, ready_names)
+        if view:
+            check_replica_moves(membership, changed, voters, view.ready if view.has_majority() else ())
+            check_round_copies(membership, changed, RoundCopies.from_view(view))
+            if not allow_missing_rounds:
+                check_absent_copies(membership, changed, RoundCopies.from_view(view))
     except RefusedError as error:
         raise ConfigError(f"{config.path}: {error.detail}") from None
     if get_checksum(changed.file_ids[-1]) != get_checksum(versions[-1].id):

@@ -25,11 +25,13 @@ from pullpush.protocol.membership_changes import (
     check_change,
     check_leader_is_kept,
     check_replica_moves,
+    check_round_copies,
     plan_file_change,
     plan_operator_swap,
 )
 from pullpush.protocol.messages import MembershipChange
 from pullpush.protocol.roster_changes import find_quorum_problem
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.server.coordinator.leader import Leader
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
 from pullpush.server.coordinator.term import Term
@@ -165,6 +167,7 @@ class MembershipRequests:
             changed = plan_change(membership)
             check_change(membership, changed, term.config, term.voters)
             check_replica_moves(membership, changed, term.voters, view.ready)
+            check_round_copies(membership, changed, RoundCopies.from_view(view))
             check_leader_is_kept(membership, changed)
             live_indices = leader.roster_keeper.list_live_indices()
             if problem := find_quorum_problem(membership, changed, term.config.algorithm, live_indices):

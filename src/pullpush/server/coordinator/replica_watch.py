@@ -9,6 +9,7 @@ from pullpush.protocol.membership import Membership
 from pullpush.protocol.membership_changes import plan_replica_change
 from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
 from pullpush.protocol.roster import Revocation
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.server.commit_log.interface import DeposedError
 from pullpush.server.coordinator.term import Term
 
@@ -44,7 +45,9 @@ class ReplicaWatch:
             if view.has_majority(lambda status: status.has_dropped(term.run.generation)):
                 raise DeposedError("the replicas have dropped the `pullpush resume` that this term follows")
             self._add_revoked(view.revoked)
-            term.replicas.clear_errors({name for name, status in view.ready.items() if not status.problem})
+            term.replicas.clear_errors(
+                {name for name, status in view.ready.items() if status.missing_rounds or not status.problem}
+            )
 
     async def _update_servers(self) -> None:
         """Commits the moves that needed no majority, and lets the listed replicas count once they are ready."""
@@ -58,7 +61,8 @@ class ReplicaWatch:
         if term.run.head.commit.is_final:  # No record could hand the rounds to other replicas.
             return membership
         record_names = ReplicaSets.from_record(term.run.head, term.config).names.union(term.voters)
-        membership, problem = plan_replica_change(membership, term.voters, record_names, self.view.ready)
+        copies = RoundCopies.from_view(self.view)
+        membership, problem = plan_replica_change(membership, term.voters, record_names, self.view.ready, copies)
         if problem and problem != self.membership_problem:
             _logger.warning("%s", problem)
         self.membership_problem = problem

@@ -2,25 +2,28 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Mapping
+from functools import partial
 
 import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.concurrency import Signal, start_task
-from pullpush.errors import IntegrityError, RefusedError
+from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, compute_hash, sync_directory
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.records import AttemptId, Commit, Record
 from pullpush.server.replica.filter_files import FilterFiles
+from pullpush.server.replica.missing_rounds import MissingRounds
 from pullpush.server.replica.repair import RepairingSource
 from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.storage.replica_source import ReplicaSource
-from pullpush.storage.sources import RECORD_BATCH_SIZE, check_parent
+from pullpush.storage.sources import check_parent
 from pullpush.storage.store import Store
 
 DIVERGED_RMS = 1e4
@@ -37,6 +40,7 @@ class Chain:
         self._peers = peers
         self.source = RepairingSource(store, peers, lambda: self.head)
         self.filter_files = FilterFiles(store)
+        self.missing = MissingRounds()
         self.lock = asyncio.Lock()
         self.changed = Signal()
         self.head: Record | None = None
@@ -82,6 +86,8 @@ class Chain:
                 if number.isdigit() and int(number) > head.round:
                     self._candidate_files.add(AttemptId(int(number), attempt))
             self.filter_files.load(head.round)
+            missing_rounds = await asyncio.to_thread(self.store.find_missing_rounds, self.slicing, head.round)
+            self.missing = MissingRounds(missing_rounds)
         self.head = head
         self.is_loaded = True
         self.changed.notify()
@@ -122,21 +128,75 @@ class Chain:
         return PrepareReply(model_hash, aggregate_hashes)
 
     async def advance_head(self, target: Record) -> None:
-        """Stores the committed record `target`, after every earlier round that is missing."""
+        """Stores the committed record `target`, after every earlier record. `missing` gets the rounds that it skips."""
         if target.round > self.head_round:
             self._peers.head = target
-        if self.head is None and target.round > 0:
-            await self._append_record(await self._peers.read_record(0))
         while self.head_round < target.round - 1:
-            last = min(self.head_round + RECORD_BATCH_SIZE, target.round - 1)
-            records = await self._peers.read_records(self.head_round + 1, last)
-            aggregates = self.source.iterate_aggregates(self.slicing, [record.commit for record in records])
-            for record in records:
-                await self._append_record(record, await anext(aggregates))
+            await self._approach_target(target)
         if self.head_round < target.round:
             await self._append_record(target)
         elif (self.head if self.head_round == target.round else await self.source.read_record(target.round)) != target:
             raise RefusedError("conflict", f"this replica holds another record of round {target.round}")
+
+    async def _approach_target(self, target: Record) -> None:
+        """Skips to the last snapshot before `target` or replays some rounds, whichever transfers fewer bytes.
+
+        If the peers lack those files, it tries the other way.
+        """
+        first_record = await (self.source if self.head else self._peers).read_record(0)
+        assert first_record.manifest is not None
+        slicing = self.slicing if self.head else Slicing(first_record.manifest)
+        snapshot_round = slicing.get_snapshot_round(target.round - 1)
+        skipped_count = snapshot_round - max(self.head_round, 0)
+        last_round = min(self.head_round + first_record.manifest.snapshot_interval, target.round - 1)
+        replay = partial(self._replay_rounds, first_record, last_round)
+        if skipped_count <= 0:
+            return await replay()
+        skip = partial(self._skip_rounds, first_record, slicing, snapshot_round, target)
+        skipped_bytes = skipped_count * sum(map(slicing.get_aggregate_size, slicing.indices))
+        preferred, fallback = (skip, replay) if skipped_bytes > slicing.get_snapshot_size() else (replay, skip)
+        try:
+            await preferred()
+        except UnavailableError:
+            await fallback()
+
+    async def _replay_rounds(self, first_record: Record, last_round: int) -> None:
+        if self.head is None:
+            await self._append_record(first_record)
+        records = await self._peers.read_records(self.head_round + 1, last_round)
+        aggregates = self.source.iterate_aggregates(self.slicing, [record.commit for record in records])
+        for record in records:
+            await self._append_record(record, await anext(aggregates))
+
+    async def _skip_rounds(self, first_record: Record, slicing: Slicing, snapshot_round: int, target: Record) -> None:
+        """Makes `snapshot_round` the head, with every record before it, and without their aggregates and snapshots.
+
+        The snapshot is stored before its record, and that before the others, so `load` needs no skipped file.
+        """
+        base = self.head or first_record
+        records = [base, *await self._peers.read_records(base.round + 1, target.round - 1)]
+        for parent, child in itertools.pairwise((*records, target)):
+            check_parent(parent.commit, child.commit)
+        *skipped, head = (record for record in records if self.head_round < record.round <= snapshot_round)
+        await self.source.copy_snapshot(slicing, head.commit, first_record.commit)
+        await self.wait_for_snapshot()
+        if self.head is None:
+            self._allocate_states(first_record)
+        self._candidate_id = None
+        await self.source.load_snapshot(self._candidate, head.commit, first_record.commit)
+        self._state.constants[:] = self._candidate.constants
+        commits = [record.commit for record in (*skipped, head)]
+        for commit in commits:  # A candidate that lost would pass for the round's aggregate in `find_missing_rounds`.
+            self._remove_superseded_files(commit)
+        await asyncio.to_thread(self.store.write_record, head)
+        try:
+            await asyncio.to_thread(self.store.write_records, skipped)
+        finally:  # A restart would find this head, so the status must not show an earlier one.
+            self._state, self._candidate = self._candidate, self._state
+            self.head = head
+            self.missing.add_rounds(commit.round for commit in commits)
+            self.changed.notify()
+        _logger.info("skipped to the snapshot of round %d; earlier rounds follow in the background", head.round)
 
     async def abandon_head(self) -> None:
         """Sets the head's record aside, and keeps its other files. For a record that the log forgot."""
@@ -147,6 +207,7 @@ class Chain:
         path.rename(path.with_suffix(f".{self.head.commit.attempt}.abandoned"))
         sync_directory(path.parent)
         self.head = None
+        self.missing = MissingRounds()
         self.is_loaded = False
 
     async def wait_for_snapshot(self) -> None:

@@ -191,7 +191,8 @@ class Follower:
         self._state.is_diverged = True
         raise IntegrityError(
             f"{self._state.chain.store.directory} holds rounds up to {head_round} that the run did not continue from; "
-            "keep them with `pullpush archive` if you need them, then empty the directory and restart this replica"
+            "keep them with `pullpush archive` if you need them, then empty the directory and restart this replica, "
+            "but only once `pullpush status` shows no other replica that is still copying rounds"
         )
 
     async def _read_log(self) -> tuple[Record | None, set[Revocation], bool]:

@@ -21,14 +21,14 @@ _Result = TypeVar("_Result")
 
 
 async def _report_damage(call: Call, read: Awaitable[_Result]) -> _Result:
-    """A read of a stored round fails only if the local copy is damaged and no peer could replace it."""
+    """A read of a stored round fails only if the file is not copied yet, or is damaged and no peer could replace it."""
     try:
         return await read
     except TRANSIENT_ERRORS as error:
         if call.peer.role == "replica":
             raise
         raise RefusedError(
-            "damaged", f"the replica's copy is missing or damaged, and its repair failed ({error})"
+            "damaged", f"the replica's copy is missing or damaged, and is not repaired yet ({error})"
         ) from None
 
 
@@ -63,7 +63,8 @@ class ReplicaReads:
         commit = (await _report_damage(call, source.read_record(round_number))).commit
         if commit.attempt != attempt:
             raise RefusedError("not-found", f"round {round_number} was committed by another attempt")
-        return source, commit, index
+        # The reader asks another replica, instead of waiting for this one to fetch the file from there.
+        return self._chain.source.local if round_number in self._chain.missing.rounds else source, commit, index
 
     def _check_history(self, call: Call) -> None:
         """Raises UnavailableError if the rounds may be abandoned ones. Only a blob is requested by its attempt."""

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 import msgspec
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.errors import IntegrityError
 from pullpush.protocol import routes
 from pullpush.protocol.records import Commit, Record
@@ -112,19 +112,19 @@ class RepairingSource(Source):
             await asyncio.to_thread(self._store.write_snapshot_part, commit, index, [payload])
         return payload
 
-    async def scrub_rounds(self, slicing: Slicing, last_round: int) -> str | None:
-        """Verifies and repairs every file from `last_round` back. Returns what could not be repaired.
+    async def scrub_rounds(self, slicing: Slicing, last_round: int, skipped: Container[int] = ()) -> str | None:
+        """Verifies and repairs every round from `last_round` back, except `skipped`. Returns what is still damaged.
 
         The newest rounds go first, since they are on the fewest replicas and a restart begins a new pass.
         """
         problem = None
-        for round_number in range(last_round, -1, -1):
+        for round_number in (number for number in range(last_round, -1, -1) if number not in skipped):
             try:
                 idle_seconds = _SCRUB_IDLE_FACTOR * await asyncio.to_thread(self._verify_round, slicing, round_number)
             except IntegrityError:
                 idle_seconds = _REPAIR_IDLE_SECONDS
                 try:
-                    await self._repair_round(slicing, round_number)
+                    await self.repair_round(slicing, round_number)
                 except (OSError, *TRANSIENT_ERRORS) as error:
                     problem = f"round {round_number} is damaged and could not be repaired: {error}"
                     _logger.error("%s", problem)
@@ -147,9 +147,18 @@ class RepairingSource(Source):
         max_seconds = time.thread_time() - initial_cpu_seconds + byte_count / _MIN_DISK_BYTES_PER_SECOND
         return min(time.monotonic() - started_at, max_seconds)
 
-    async def _repair_round(self, slicing: Slicing, round_number: int) -> None:
+    async def repair_round(self, slicing: Slicing, round_number: int) -> None:
+        """Fetches and stores each file of a round that is missing or damaged."""
         commit = (await self.read_record(round_number)).commit
         if round_number:
             await self.read_aggregate(slicing, commit)
         for index in slicing.list_stored_parts(round_number):
             await self.read_snapshot_part(commit, index)
+
+    async def copy_snapshot(self, slicing: Slicing, commit: Commit, first_commit: Commit) -> None:
+        """Stores the snapshot of `commit`, with concurrent transfers. `first_commit`, of round 0, has the constants."""
+
+        async def copy_part(round_number: int, index: int) -> None:
+            await self.read_snapshot_part(commit if round_number else first_commit, index)
+
+        await gather_all(copy_part(*part) for part in slicing.list_snapshot_parts(commit.round))

@@ -93,6 +93,7 @@ class Replica(Service):
             copy_timings = copy_missing_timings(self._store, peers, lambda: self._chain.head_round)
             await race(
                 self._follower.run(),
+                self._copy_missing_rounds(),
                 self._scrub_disk(),
                 self._watch_directory(),
                 copy_timings,
@@ -105,13 +106,20 @@ class Replica(Service):
             check_pinned_paths()
             await asyncio.sleep(SYNC_SECONDS)
 
-    async def _scrub_disk(self) -> None:
+    async def _copy_missing_rounds(self) -> None:
+        chain = self._chain
         while True:
-            await self._chain.changed.wait_until(lambda: self._state.is_ready and self._chain.head)
-            last_round = self._chain.head_round
+            await chain.changed.wait_until(lambda: chain.missing.rounds and not self._state.is_diverged)
+            await chain.missing.copy_rounds(chain.source, chain.slicing)
+
+    async def _scrub_disk(self) -> None:
+        chain = self._chain
+        while True:
+            await chain.changed.wait_until(lambda: self._state.is_ready and chain.head)
+            last_round = chain.head_round
             with contextlib.suppress(OSError):
-                await self._chain.wait_for_snapshot()
-                self._state.damage = await self._chain.source.scrub_rounds(self._chain.slicing, last_round)
+                await chain.wait_for_snapshot()
+                self._state.damage = await chain.source.scrub_rounds(chain.slicing, last_round, chain.missing.rounds)
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
 
     async def _require_ready(self, record: Record | None) -> None:

@@ -76,9 +76,10 @@ class ReplicaState:
         return ReplicaStatus(
             head=chain.head,
             is_ready=self.is_ready,
-            problem=self.problem or self.damage,
+            problem=self.problem or chain.missing.describe_problem() or self.damage,
             free_bytes=shutil.disk_usage(directory).free if directory.is_dir() else 0,
             is_loaded=chain.is_loaded,
+            missing_rounds=chain.missing.get_ranges(),
             marked_position=self._head_marker.position,
             is_diverged=self.is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,

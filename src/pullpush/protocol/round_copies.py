@@ -1,0 +1,101 @@
+"""Which replicas hold each round. A ready replica may lack earlier ones; see journal/snapshot-catch-up.md."""
+
+import itertools
+from collections.abc import Collection, Iterable, Mapping, Set
+from dataclasses import dataclass
+
+from pullpush.protocol.replica_view import ReplicaSets, ReplicaView
+
+_MAX_DESCRIBED_RANGE_COUNT = 3
+
+
+def list_ranges(rounds: Iterable[int]) -> tuple[tuple[int, int], ...]:
+    """Returns the first and the last round of each consecutive range."""
+    groups = itertools.groupby(enumerate(sorted(rounds)), lambda pair: pair[1] - pair[0])
+    ranges = ([number for _, number in group] for _, group in groups)
+    return tuple((numbers[0], numbers[-1]) for numbers in ranges)
+
+
+def describe_rounds(rounds: Collection[int]) -> str:
+    """Returns a text such as "rounds 0 to 31, 40"."""
+    texts = [f"{first} to {last}" if first < last else str(first) for first, last in list_ranges(rounds)]
+    suffix = " and others" if len(texts) > _MAX_DESCRIBED_RANGE_COUNT else ""
+    return f"round{'s' if len(rounds) > 1 else ''} {', '.join(texts[:_MAX_DESCRIBED_RANGE_COUNT])}{suffix}"
+
+
+@dataclass(frozen=True)
+class HeldRounds:
+    """The rounds of one replica: those up to `last_round`, without `missing`."""
+
+    last_round: int
+    missing: Set[int]
+
+    def __contains__(self, round_number: int) -> bool:
+        return round_number <= self.last_round and round_number not in self.missing
+
+
+class RoundCopies:
+    """Counts the copies of the rounds that some replica has skipped. The heads account for all other rounds.
+
+    A replica that is not in `held` may hold any round, and counts for none. Neither does one of `diverged_names`.
+    """
+
+    def __init__(
+        self, held: Mapping[str, HeldRounds], replica_sets: ReplicaSets, diverged_names: Collection[str] = ()
+    ) -> None:
+        self.held = held
+        self._replica_sets = replica_sets
+        self._diverged_names = diverged_names
+        skipped = set[int]().union(*(rounds.missing for name, rounds in held.items() if name not in diverged_names))
+        self._holders = {number: {name for name in held if number in held[name]} for number in skipped}
+
+    @classmethod
+    def from_view(cls, view: ReplicaView) -> "RoundCopies":
+        """Returns the copies on the replicas that have answered with their disks read."""
+        held = {
+            name: HeldRounds(
+                status.head_round,
+                {number for first, last in status.missing_rounds for number in range(first, last + 1)},
+            )
+            for name, status in view.statuses.items()
+            if name in view.listed_names.difference(view.list_absent())
+        }
+        return cls(held, view.replica_sets, held.keys() - view.valid.keys())
+
+    def find_minority_rounds(
+        self, replica_sets: ReplicaSets | None = None, excluded_names: Collection[str] = ()
+    ) -> set[int]:
+        """Returns the rounds that no majority of `replica_sets`, by default the run's, holds without those names."""
+        return {
+            number
+            for number, names in self._holders.items()
+            if not (replica_sets or self._replica_sets).has_majority(
+                names.difference(excluded_names, self._diverged_names)
+            )
+        }
+
+    def find_unavailable_rounds(self) -> set[int]:
+        """Returns the rounds that no answering replica holds."""
+        return {number for number, names in self._holders.items() if not names}
+
+    def find_lost_rounds(self) -> set[int]:
+        """Returns the rounds that no replica holds, which is known only if all have answered."""
+        return self.find_unavailable_rounds() if self._replica_sets.names <= self.held.keys() else set()
+
+    def describe_problem(self) -> str | None:
+        """Returns which rounds are not known to be on a majority of the replicas, and what the operator must do."""
+        if lost := self.find_lost_rounds():
+            return (
+                f"no replica has {describe_rounds(lost)}; copy the files from an archive or a former host into the "
+                "`rounds` directory of any replica"
+            )
+        if unavailable := self.find_unavailable_rounds():
+            names = " or ".join(sorted(self._replica_sets.names - self.held.keys()))
+            return f"{describe_rounds(unavailable)} can only be on {names}; start that replica, and keep its disk"
+        if minority := self.find_minority_rounds():
+            names = ", ".join(sorted(set[str]().union(*(self._holders[number] for number in minority))))
+            return (
+                f"only a minority of the replicas has {describe_rounds(minority)} so far; keep {names} running until "
+                "the copies are complete"
+            )
+        return None

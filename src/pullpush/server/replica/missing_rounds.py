@@ -1,0 +1,57 @@
+"""The rounds behind a replica's head whose files it lacks. See journal/snapshot-catch-up.md."""
+
+import asyncio
+import logging
+from collections.abc import Iterable
+
+from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.protocol.round_copies import describe_rounds, list_ranges
+from pullpush.server.replica.repair import RepairingSource
+from pullpush.storage.model_state import Slicing
+
+_RETRY_SECONDS = 0.1
+
+_logger = logging.getLogger(__name__)
+
+
+class MissingRounds:
+    """Copies only files of committed rounds, so it needs no lock on the chain."""
+
+    def __init__(self, rounds: Iterable[int] = ()) -> None:
+        self.rounds = set(rounds)
+        self._ranges: tuple[tuple[int, int], ...] | None = None
+        self._error: tuple[int, str] | None = None
+
+    def add_rounds(self, rounds: Iterable[int]) -> None:
+        """Marks `rounds` as missing."""
+        self.rounds.update(rounds)
+        self._ranges = None
+
+    def get_ranges(self) -> tuple[tuple[int, int], ...]:
+        """Returns the value of `ReplicaStatus.missing_rounds`."""
+        if self._ranges is None:
+            self._ranges = list_ranges(self.rounds)
+        return self._ranges
+
+    def describe_problem(self) -> str | None:
+        """Returns None if no round is missing."""
+        if not self.rounds:
+            return None
+        cause = f" ({self._error[1]})" if self._error else ""
+        return f"still copying {describe_rounds(self.rounds)}{cause}"
+
+    async def copy_rounds(self, source: RepairingSource, slicing: Slicing) -> None:
+        """Tries each round once. The newest goes first, since a missing record is checked against its child."""
+        for round_number in sorted(self.rounds, reverse=True):
+            try:
+                await source.repair_round(slicing, round_number)
+            except (OSError, *TRANSIENT_ERRORS) as error:
+                if self._error is None:
+                    _logger.warning("round %d cannot be copied yet: %s", round_number, error)
+                self._error = round_number, str(error)
+                await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                self.rounds.discard(round_number)
+                self._ranges = None
+                if self._error and self._error[0] == round_number:
+                    self._error = None
