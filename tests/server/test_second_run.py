@@ -36,7 +36,7 @@ def test_empty_replicas_of_one_deployed_host_wait_for_introductions(tmp_path, ho
         view = ReplicaView(config, {spec.name: status for spec in config.get_servers("replica")})
         replica = Replica(config, "replica-0")
         await replica.transport.close()
-        return replica._follower._has_heard_added_replicas(view)
+        return replica._follower._readiness._has_heard_added_replicas(view)
 
     with LocalCluster.create(tmp_path, RunSettings(rounds=9, revision=revision), worker_count=1) as cluster:
         servers = tuple(replace(spec, host=host) for spec in cluster.config.document.servers)

@@ -31,6 +31,7 @@ from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.evaluation_copy import serve_evaluations
 from pullpush.server.replica.follower import Follower
 from pullpush.server.replica.reads import ReplicaReads
+from pullpush.server.replica.remote_copy import wait_for_remote_copy
 from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
 from pullpush.server.replica.timings import copy_missing_timings
 from pullpush.server.server_list_route import serve_server_list
@@ -230,7 +231,7 @@ class Replica(Service):
     async def _handle_commit(self, call: Call, request: CommitRequest) -> Acknowledgement:
         record = request.record
         await self._require_ready(record)
-        await self._follower.wait_for_remote_copy(record)
+        await wait_for_remote_copy(self, self._state, record)
 
         async def commit() -> None:
             self._state.check_log(request.log_id)
@@ -241,7 +242,7 @@ class Replica(Service):
                 if logged is None or (logged != record and logged.position <= record.position):
                     raise RefusedError("conflict", f"the commit log no longer has round {record.round}")
                 if logged != record:
-                    await self._follower.wait_for_remote_copy(logged)
+                    await wait_for_remote_copy(self, self._state, logged)
                 # A lost record can only be a child of the head, so only a new head rules it out.
                 is_new_head = logged.round > self._chain.head_round
                 await self._state.advance_chain(logged)

@@ -1,4 +1,4 @@
-"""What a replica's status reports, and every durable change of it. `Follower` decides on those changes."""
+"""What a replica's status reports, and every durable change of it. `Follower` and `Readiness` decide on them."""
 
 import asyncio
 import logging
