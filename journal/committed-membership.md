@@ -42,7 +42,7 @@ Copying a value is a delayed delivery that nobody counts, so it can make an unco
 **3. Rounds and changes.** `/prepare` and `/commit` carry the ballot. So once a leader has its promises, no predecessor prepares another round, and every round that is sealed after a change has returned uses it.
 A round that was sealed before keeps the earlier membership. A record's membership was committed before the seal, so versions never fall along the chain, and the head is a lower bound if every copy of the register is lost.
 
-**4. Changing the acceptors.** The register lives on the replicas of the newest record. An added replica is first only listed. Once the whole new set is ready, the leader commits a version whose `replicas` are the new set, and
+**4. Changing the acceptors.** The register lives on the replicas of the newest record. An added replica is first only listed. Once the whole new set is ready, and a majority of it has each [skipped round](snapshot-catch-up.md), the leader commits a version whose `replicas` are the new set, and
 the next record is stored on a majority of both sets. That record carries the value, and its `/commit` the promise, to the new majority. It must therefore have the newest value: if any change has begun since its seal, the attempt is
 abandoned. Changes that begin during the commit go to both sets, and so does a successor's promise while that record is the head.
 
@@ -58,6 +58,8 @@ So whatever b acknowledged beside old a is in b's status when new a makes its pr
 **6. Moves and the first proof.** "Every replica has answered" says that a round which none of them has is lost in every copy. That is false if an empty replica answers for a host that still has its disk.
 Each entry counts its changes of host, each record has the counts of its time, and each directory stores the count at which it was last ready. A replica answers for its predecessors if the newest head was committed after its move, or if
 its directory was ready on this host or the one before, from where the operator copied it. The proof needs such replicas in every majority. Rounds that a replacement copies before its proof leave that count alone.
+
+That proof is about later rounds only. Since 0.4.0 a ready replica may lack the files of earlier ones, so `init` also counts the copies of each round before it moves a replica; see [snapshot-catch-up.md](snapshot-catch-up.md).
 
 With no round anywhere, or with the final one, a single replica that has not moved suffices, as before. An added replica starts with a count of 1, so renaming all replicas in two edits does not start a run again.
 

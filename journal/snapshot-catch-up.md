@@ -1,0 +1,36 @@
+# A replica votes from a snapshot
+
+## Problem
+
+An empty replica replayed the run from round 0 before it counted. With 200 rounds of 2 million parameters on 100 Mbit/s, the loss of a second host meanwhile paused training for 57 s (measured on one machine).
+At the end of a night, 73 GB take ten minutes at 1 Gbit/s (computed).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count at once, and store only new aggregates | The replica could not derive the model, and would acknowledge rounds that its disk cannot rebuild. |
+| The newest snapshot and the rounds since, with a gap in the records | An earlier prototype. An old disk then proves its ancestry through one peer's word. Every reader of records (`wait`, a worker that checks its mark, the search for a fork) stalls if a majority has the gap, and one lost round hides all earlier ones. |
+| The same, with every record | Chosen. The chain is checked link by link as before, and only aggregates and snapshots can be missing. The time still grows with the run, but by a record per round in place of an aggregate. |
+| Derive the skipped snapshots by replay | It saves a third of the background bytes, but needs a third model in memory, and an order that one missing round blocks. |
+
+A replica skips if the snapshot is smaller than the aggregates that it replaces, which is after 8 rounds at 8 bits. If the peers lack the files of one way, it takes the other. A replica that lags by two rounds may have to skip, since its peers may have skipped those.
+
+**No marker.** The missing rounds are those that lack a file, by one listing at each start. The snapshot is stored first, then its record, then the other records. After a crash the newest record therefore has its snapshot, and a gap in the records is
+ordinary damage. In ascending order, a crash would leave a head whose snapshot no peer may have, and the replica would never finish reading its disk. A candidate that lost to a skipped round is deleted first, since it would pass for that round's aggregate.
+
+## What assumed that a ready replica is complete
+
+| User | What it needs | Change |
+|---|---|---|
+| The [proofs of currency](replica-currency.md), etcd's start, the moves of [LOSS-63](loss-63-majority-moved-at-once.md) | That no later round exists | None. A ready replica still has the head and can rebuild its model. |
+| A change of the replicas | That the removed replica can be discarded | A majority of the new set must have each round. Requiring all of them would keep a replacement under a new name from voting for the whole copy. |
+| Moving a running replica | The same | Refused if one of its rounds would be on a minority. |
+| Moving a stopped replica, which was always allowed | That the others are complete, or else not ready, so that the run pauses | This was the dangerous one: stop, edit and start each host in turn, and training never pauses while the history disappears. It is refused if no answering replica has some round. A lost host looks the same, so the operator states that with `--allow-missing-rounds`. |
+| A diverged replica, which tells the operator to empty it | That the others have the common rounds | Peers fetch files by attempt, so it still serves those. Its message names the condition. |
+| The exit of `wait` and `run`, and `verify` | That the servers can be released | They count the copies of each skipped round. The model is exported first. |
+| The fault suite's choice of disks to lose | That the kept disk has every round | It compares the files. |
+
+A round that no replica has, with all of them answering, blocks no change. Otherwise one loss would freeze the membership for good.
+
+**Limit.** A second failure used to pause the run with the history on one disk. Now the run goes on, with the history on the same one disk. A third failure before the copy ends loses the early rounds in both designs, but the head survives in this one.
