@@ -467,6 +467,10 @@ for _state in ("killed", "paused"):
         can_overlap=False,
         needs_intact_disks=True,
     )
+for _stage in ("absent", "learner"):
+    _register_kind(
+        f"power loss beside rejoining etcd, {_stage}", catch_up.lose_host_during_etcd_rejoin, _stage, can_overlap=False
+    )
 for _disk in ("copied", "empty"):
     _register_change(
         f"moved majority with {_disk} disks",

@@ -1,11 +1,13 @@
-"""Faults that hit while a replica votes, and is still copying the rounds before its snapshot."""
+"""Faults that hit while a replica is still copying the rounds before its snapshot, or an etcd member rejoins."""
 
 import contextlib
 
 from harness.faults.cluster_files import move_servers
-from harness.faults.cluster_processes import SITES
+from harness.faults.cluster_processes import SERVER_ROLES, SITES
 from harness.faults.server_changes import discard_former_hosts, plan_moves
 from pullpush import Client, UnavailableError
+from pullpush.launcher.etcd.command import get_peer_url
+from pullpush.launcher.etcd.gateway import EtcdGateway
 
 
 def _prepare_history(cluster):
@@ -88,3 +90,30 @@ def replace_hosts_during_catch_up(state, cluster, generator):
     yield "all"
     _stall_copies(cluster, cluster.get_names("replica"), False)
     cluster.defer(discard_former_hosts, cluster, former_names)
+
+
+def lose_host_during_etcd_rejoin(stage, cluster, generator):
+    """A host loses power after another's etcd member has removed its id, and is "absent" or a "learner"."""
+    rejoining, survivor, lost = generator.sample(cluster.config.get_servers("etcd"), 3)
+    gateway = EtcdGateway(cluster.config)
+    old_id = gateway.call(rejoining, "maintenance/status", {})["header"]["member_id"]
+
+    def call_survivor(path, request):
+        with contextlib.suppress(UnavailableError):  # The rejoining member may have been etcd's leader.
+            gateway.call(survivor, f"cluster/member/{path}", request)
+        return gateway.list_members(survivor)
+
+    cluster.kill(rejoining.name)
+    cluster.wait_until(
+        lambda: all(entry["ID"] != old_id for entry in call_survivor("remove", {"ID": old_id})), "the id is removed"
+    )
+    if stage == "learner":
+        request = {"peerURLs": [get_peer_url(rejoining)], "isLearner": True}
+        cluster.wait_until(
+            lambda: any(entry.get("isLearner") for entry in call_survivor("add", request)), "the learner is added"
+        )
+    lost_names = cluster.get_names(*SERVER_ROLES, site=lost.site)
+    cluster.cut_power(*lost_names)
+    cluster.start(rejoining.name)
+    yield f"{lost.site} while {rejoining.name} rejoins"
+    cluster.start(*lost_names)

@@ -159,7 +159,6 @@ def test_member_with_a_damaged_head_id_replaces_its_database(cluster):
     check_run_continues(cluster, head)
 
 
-@pytest.mark.xfail(strict=True, reason="HANG-30: etcd needs every host again if a voter fails while another rejoins")
 def test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin(cluster):
     name, old_id = find_follower(cluster)
     survivor, lost_name = (server.name for server in cluster.config.get_servers("etcd") if server.name != name)

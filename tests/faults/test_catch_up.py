@@ -37,3 +37,11 @@ def test_replica_that_hides_its_missing_rounds_violates_reported_copies(tmp_path
             messages = "\n".join(find_violations(cluster.collect_evidence())["check_reported_copies"])
     assert "reported a copy while round 0 was on 0 of the 1 required disks" in messages
     assert "verify passed while round 0 was on 1 of the 2 required disks" in messages
+
+
+@pytest.mark.parametrize("stage", ["absent", "learner"])
+def test_rounds_commit_after_a_host_fails_while_an_etcd_member_rejoins(tmp_path, stage):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.start_all()
+        inject_fault(cluster, random.Random(stage), f"power loss beside rejoining etcd, {stage}")
+        assert find_violations(cluster.collect_evidence()) == {}

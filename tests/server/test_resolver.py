@@ -1,12 +1,17 @@
 """HANG-2: lookups that get no answer do not delay connections to other hosts."""
 
 import asyncio
+import contextlib
 import socket
+import ssl
 import threading
 from collections import Counter
 
 import pytest
 
+from pullpush.config import ServerSpec
+from pullpush.errors import UnavailableError
+from pullpush.transport.etcd_client import EtcdClient
 from pullpush.transport.resolver import HostResolver
 
 
@@ -71,3 +76,21 @@ def test_previous_address_is_used_until_the_name_server_answers(name_server):
                 await asyncio.sleep(0.01)
 
     asyncio.run(run_lookups())
+
+
+def test_etcd_request_times_out_during_a_lookup(name_server):
+    async def post_request(resolver):
+        member = ServerSpec(name="etcd-0", role="etcd", site="a", host="slow.invalid", port=port)
+        async with asyncio.timeout(30), contextlib.aclosing(EtcdClient(context, 0.2, resolver)) as client:
+            await client.post(member, port, "/", b"")
+
+    context, resolver = ssl.create_default_context(), HostResolver()
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        port = closed_socket.getsockname()[1]
+        with pytest.raises(UnavailableError, match=r"etcd-0 is unreachable: .*timeout"):
+            asyncio.run(post_request(resolver))
+        name_server.addresses["slow.invalid"] = "127.0.0.1"
+        name_server.released.set()
+        with pytest.raises(UnavailableError, match=r"Connect(ion)? (call failed|refused)"):
+            asyncio.run(post_request(resolver))

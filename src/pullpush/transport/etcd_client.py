@@ -15,12 +15,18 @@ from pullpush.transport.resolver import HostResolver
 
 
 class EtcdClient:
-    """Pooled connections. Create it inside the event loop. `timeout_seconds` bounds connecting and each read."""
+    """Pooled connections. Create it inside the event loop.
 
-    def __init__(self, context: ssl.SSLContext, timeout_seconds: float | None = None) -> None:
+    `timeout_seconds` bounds each read, and the name lookup and the connection together. A `resolver` that outlives the
+    client keeps the addresses of a lookup that took longer.
+    """
+
+    def __init__(
+        self, context: ssl.SSLContext, timeout_seconds: float | None = None, resolver: HostResolver | None = None
+    ) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, resolver=HostResolver()),
-            timeout=aiohttp.ClientTimeout(sock_connect=timeout_seconds, sock_read=timeout_seconds),
+            connector=aiohttp.TCPConnector(ssl=context, resolver=resolver or HostResolver()),
+            timeout=aiohttp.ClientTimeout(connect=timeout_seconds, sock_read=timeout_seconds),
         )
 
     async def aclose(self) -> None:

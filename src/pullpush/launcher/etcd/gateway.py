@@ -12,6 +12,7 @@ from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.server.commit_log.etcd_keys import LOG_ID_KEY, decode_log_id
 from pullpush.transport.credentials import ETCD_CLIENT, Identity, create_tls_context
 from pullpush.transport.etcd_client import EtcdClient
+from pullpush.transport.resolver import HostResolver
 
 TIMEOUT_SECONDS = 3.0
 
@@ -30,6 +31,7 @@ class EtcdGateway:
 
     def __init__(self, config: Config, identity: Identity = ETCD_CLIENT) -> None:
         self._context = create_tls_context(config, identity)
+        self._resolver = HostResolver()
 
     def post(self, member: ServerSpec, port: int | None, path: str, body: bytes) -> tuple[int, bytes]:
         """See `EtcdClient.post`."""
@@ -70,7 +72,7 @@ class EtcdGateway:
 
     def _run_request(self, request: Callable[[EtcdClient], Awaitable[_Result]]) -> _Result:
         async def send_request() -> _Result:
-            async with contextlib.aclosing(EtcdClient(self._context, TIMEOUT_SECONDS)) as client:
+            async with contextlib.aclosing(EtcdClient(self._context, TIMEOUT_SECONDS, self._resolver)) as client:
                 return await request(client)
 
         return asyncio.run(send_request())

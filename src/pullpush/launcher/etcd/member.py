@@ -135,16 +135,28 @@ class EtcdMember:
     def run(self) -> int:
         """Runs etcd until a signal ends it, or it fails before it has any data. Returns its exit code."""
         is_disk_unusable = False
+        ended_cluster_id = None
         while True:
             self._check_resources()
             version_flags = get_version_flags(read_etcd_version())
             is_resumable = self._directory.has_data and not self._directory.is_provisional and not is_disk_unusable
-            start = self._wait_for_start(is_resumable)
+            start = (
+                self._prepare_reset(f"in place of cluster {ended_cluster_id}")
+                if ended_cluster_id
+                else self._wait_for_start(is_resumable)
+            )
             command = [*build_command(self.config, self.spec), *version_flags, *start.flags]
-            monitor = EtcdMonitor(self.config, self.spec, self._gateway, self._directory, is_learner=start.is_learner)
+            monitor = EtcdMonitor(
+                self.config,
+                self.spec,
+                self._gateway,
+                self._directory,
+                is_learner=start.is_learner,
+                predecessor_id=ended_cluster_id,
+            )
             with _start_etcd(command) as process:
                 stop_reason = monitor.wait_for_stop_reason(process)
-            is_disk_unusable = monitor.is_disk_unusable
+            is_disk_unusable, ended_cluster_id = monitor.is_disk_unusable, monitor.ended_cluster_id
             if stop_reason:
                 self._log_change(f"stopped etcd: {stop_reason}")
             elif process.returncode < 0 or not (self._directory.has_data or self._find_quorum_peer()):
@@ -176,7 +188,7 @@ class EtcdMember:
         while True:
             if self._directory.reset_path.exists():
                 if not self._wait_for_election():
-                    return self._prepare_reset()
+                    return self._prepare_reset("as `pullpush reset-etcd` or `pullpush resume` requested")
                 self._directory.reset_path.unlink()
                 self._log_change("ignoring `pullpush reset-etcd`, since the other members have regained a quorum")
             if start := self._wait_for_peers(WaitingState(is_resumable)):
@@ -267,11 +279,11 @@ class EtcdMember:
         peer_urls = {member.name: get_peer_url(member) for member in self.config.get_servers("etcd")}
         return _StartOptions(get_bootstrap_flags(peer_urls, "new", compute_cluster_token(states)))
 
-    def _prepare_reset(self) -> _StartOptions:
+    def _prepare_reset(self, reason: str) -> _StartOptions:
         self._move_directory_aside()
         self._directory.mark_provisional()
-        self._directory.reset_path.unlink()
-        self._log_change("starting a new etcd cluster, as `pullpush reset-etcd` or `pullpush resume` requested")
+        self._directory.reset_path.unlink(missing_ok=True)
+        self._log_change(f"starting a new etcd cluster, {reason}")
         return _StartOptions(
             get_bootstrap_flags({self.spec.name: get_peer_url(self.spec)}, "new", secrets.token_hex(8))
         )

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import time
+from collections.abc import Mapping
 
 from pullpush.config import Config, ServerSpec
 from pullpush.errors import ConfigError, UnavailableError
@@ -11,10 +12,12 @@ from pullpush.launcher.etcd.damage import find_damage
 from pullpush.launcher.etcd.directory import EtcdDirectory
 from pullpush.launcher.etcd.eviction import find_unlisted_member
 from pullpush.launcher.etcd.gateway import EtcdGateway
-from pullpush.launcher.etcd.rendezvous import read_waiting_states
+from pullpush.launcher.etcd.rendezvous import WaitingState, read_waiting_states
 from pullpush.launcher.etcd.start_condition import check_replicas_agree, is_resumed, read_replica_view
+from pullpush.launcher.etcd.succession import choose_founder, read_member_views
 from pullpush.logs import log_event
 from pullpush.protocol.log_id import LogId
+from pullpush.server.commit_log.etcd_keys import PREDECESSOR_KEY, encode_base64
 from pullpush.transport.known_servers import load_known_config
 
 POLL_SECONDS = 0.1
@@ -45,8 +48,17 @@ class EtcdMonitor:
     """Stopping etcd is always safe, so the timeouts here affect only how long a recovery takes."""
 
     def __init__(
-        self, config: Config, member: ServerSpec, gateway: EtcdGateway, directory: EtcdDirectory, *, is_learner: bool
+        self,
+        config: Config,
+        member: ServerSpec,
+        gateway: EtcdGateway,
+        directory: EtcdDirectory,
+        *,
+        is_learner: bool,
+        predecessor_id: str | None = None,
     ) -> None:
+        """`predecessor_id` is the `ended_cluster_id` of the previous monitor."""
+        self._predecessor_id = predecessor_id
         self._config = config
         self._member = member
         self._gateway = gateway
@@ -58,6 +70,8 @@ class EtcdMonitor:
         self._has_voted = False
         self.is_disk_unusable = False
         """Whether etcd never voted, and it exited with an error or the quorum timeout passed."""
+        self.ended_cluster_id: str | None = None
+        """That of this etcd, if `choose_founder` has told this member to replace it."""
 
     def wait_for_stop_reason(self, process: subprocess.Popen[bytes]) -> str | None:
         """Returns why etcd must be stopped, or None once it has exited."""
@@ -80,6 +94,11 @@ class EtcdMonitor:
     def _record_vote(self) -> None:
         self._has_voted = True
         self._stalled_at = None
+        if self._predecessor_id:
+            self._gateway.call(
+                self._member, "kv/put", {"key": PREDECESSOR_KEY, "value": encode_base64(self._predecessor_id)}
+            )
+            self._predecessor_id = None
         if self._directory.is_provisional:
             members = self._gateway.list_members(self._member)
             voter_count = len([member for member in members if not member.get("isLearner")])
@@ -116,9 +135,21 @@ class EtcdMonitor:
             if self._follow_quorum(peer) or self._gateway.is_voting(self._member):  # A voter obeys only the replicas.
                 return None
             return f"it is not in the cluster in which {peer.name} has a quorum"
-        if self._is_rendezvous_due():
+        states = read_waiting_states(self._gateway, list_peers(self._config, self._member))
+        if self._is_rendezvous_due(states):
             return "the members have no quorum, and restart together"
-        return None
+        self.ended_cluster_id = self._find_cluster_to_replace(states)
+        return "a voter failed while another member was rejoining" if self.ended_cluster_id else None
+
+    def _find_cluster_to_replace(self, states: Mapping[str, WaitingState | None]) -> str | None:
+        """Returns the run's cluster if a silent member rules out a rendezvous, and the others can go on without it."""
+        members = self._config.get_servers("etcd")
+        if not self._has_voted or not self._config.get_required_count("etcd") <= len(states) + 1 < len(members):
+            return None
+        view = read_replica_view(self._config, self._member, is_outage=False)
+        running = [member for member in members if member == self._member or states.get(member.name, False) is None]
+        founder = choose_founder(read_member_views(self._gateway, running), view.log_id.cluster_id)
+        return view.log_id.cluster_id if founder == self._member.name and view.has_majority() else None
 
     def _follow_quorum(self, peer: ServerSpec) -> bool:
         """Promotes a learner. Returns False if this etcd does not belong to the cluster of `peer`."""
@@ -136,10 +167,9 @@ class EtcdMonitor:
             log_event("caught up and promoted to a voting member", server=self._member.name)
         return own_entry is not None
 
-    def _is_rendezvous_due(self) -> bool:
+    def _is_rendezvous_due(self, states: Mapping[str, WaitingState | None]) -> bool:
         """Raises UnavailableError while the replicas would block a rendezvous: a running etcd may regain its quorum."""
         peers = list_peers(self._config, self._member)
-        states = read_waiting_states(self._gateway, peers)
         now = time.monotonic()
         if len(states) < len(peers):
             self._stalled_at = None

@@ -21,6 +21,7 @@ from pullpush.server.commit_log.etcd_keys import (
     HEAD_KEY,
     LEADER_KEY,
     LOG_ID_KEY,
+    PREDECESSOR_KEY,
     REVOKED_PREFIX,
     decode_log_id,
     encode_base64,
@@ -172,6 +173,11 @@ class EtcdLog(CommitLog):
         config = self._transport.config
         votes = [member.name in voter_names for member in config.get_servers("etcd")]
         return sum(votes) >= config.get_required_count("etcd") if is_majority_enough else all(votes)
+
+    async def has_predecessor(self, log_id: LogId) -> bool:
+        entries = (await self._post("kv/range", {"key": PREDECESSOR_KEY})).get("kvs", ())
+        is_adopted = log_id.cluster_id == self.cluster_id
+        return any(is_adopted or entry.get("value") == encode_base64(log_id.cluster_id) for entry in entries)
 
     async def register_id(self, epoch: int, log_id: LogId) -> None:
         put = {"request_put": {"key": LOG_ID_KEY, "value": encode_log_id(log_id)}}

@@ -20,6 +20,8 @@ LEADER_KEY = encode_base64("/pullpush/leader")
 HEAD_KEY = encode_base64("/pullpush/head")
 HEAD_ID_KEY = encode_base64("/pullpush/head-id")
 LOG_ID_KEY = encode_base64("/pullpush/log-id")
+PREDECESSOR_KEY = encode_base64("/pullpush/predecessor")
+"""The id of the cluster that this one's founder has ended, as a member of each of its quorums."""
 FAILURE_KEY = encode_base64("/pullpush/run-failure")
 REVOKED_PREFIX = "/pullpush/revoked/"
 

@@ -89,6 +89,10 @@ class CommitLog(ABC):
         """Returns whether all etcd members of the cluster file, or most, vote in this log and so serve no other."""
         return True
 
+    async def has_predecessor(self, log_id: LogId) -> bool:
+        """Returns whether this log's founder has ended the replicas' log: `log_id`, unless that is already this one."""
+        return False
+
     async def register_id(self, epoch: int, log_id: LogId) -> None:
         """Marks the log as adopted by the replicas and holding their head. Raises DeposedError unless `epoch` leads."""
         self.registered_id = log_id

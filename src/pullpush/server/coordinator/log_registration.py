@@ -48,9 +48,12 @@ async def _check_all_present(log: CommitLog, view: ReplicaView) -> None:
     """An absent replica is harmless if too few members are left to make the log that it knows a witness."""
     if not view.has_majority():
         raise UnavailableError(f"waiting for a majority of replicas: {view.describe_unready()}")
-    if (absent_names := view.list_absent()) and not await log.has_members(is_majority_enough=view.is_resumed):
-        members = "a majority of the members" if view.is_resumed else "every member"
+    if not (absent_names := view.list_absent()):
+        return
+    is_majority_enough = view.is_resumed or await log.has_predecessor(view.log_id)
+    if not await log.has_members(is_majority_enough=is_majority_enough):
+        members = "a majority of the members" if is_majority_enough else "every member"
         raise UnavailableError(
             f"waiting for {', '.join(absent_names)}, since a new etcd cluster needs every replica or {members}; "
-            + ("start or replace the missing hosts" if view.is_resumed else view.describe_remedy())
+            + ("start or replace the missing hosts" if is_majority_enough else view.describe_remedy())
         )
