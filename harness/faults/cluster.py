@@ -288,12 +288,14 @@ class FaultCluster(ClusterProcesses):
         """
         self.poll()
         expected_round = self.head_round
+        recorded_claims = set()
         with Client(self.config.path) as client:
 
             def is_caught_up():
                 statuses = client.get_replica_statuses()
                 for name, status in statuses.items():
-                    if status and status.is_ready:
+                    if status and status.is_ready and (name, status.missing_rounds) not in recorded_claims:
+                        recorded_claims.add((name, status.missing_rounds))
                         self._record_claimed_rounds(name, status)
                 return all(
                     status and status.is_ready and status.head and status.head.round >= expected_round

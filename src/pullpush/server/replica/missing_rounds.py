@@ -4,12 +4,15 @@ import asyncio
 import logging
 from collections.abc import Iterable
 
-from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.protocol.round_copies import describe_rounds, list_ranges
 from pullpush.server.replica.repair import RepairingSource
 from pullpush.storage.model_state import Slicing
 
-_RETRY_SECONDS = 0.1
+_RETRY_SECONDS = 0.2
+_WINDOW_BYTES = 4 * 2**20
+"""Small rounds are copied concurrently up to this size, since each takes several round trips and calls of fsync."""
+_MAX_TASK_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -41,17 +44,27 @@ class MissingRounds:
         return f"still copying {describe_rounds(self.rounds)}{cause}"
 
     async def copy_rounds(self, source: RepairingSource, slicing: Slicing) -> None:
-        """Tries each round once. The newest goes first, since a missing record is checked against its child."""
-        for round_number in sorted(self.rounds, reverse=True):
-            try:
-                await source.repair_round(slicing, round_number)
-            except (OSError, *TRANSIENT_ERRORS) as error:
-                if self._error is None:
-                    _logger.warning("round %d cannot be copied yet: %s", round_number, error)
-                self._error = round_number, str(error)
-                await asyncio.sleep(_RETRY_SECONDS)
-            else:
-                self.rounds.discard(round_number)
-                self._ranges = None
-                if self._error and self._error[0] == round_number:
-                    self._error = None
+        """Tries each round once. The newest go first, since a missing record is checked against its child."""
+        remaining = iter(sorted(self.rounds, reverse=True))
+
+        async def copy_remaining() -> None:
+            for round_number in remaining:
+                await self._copy_round(source, slicing, round_number)
+
+        aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
+        task_count = min(max(_WINDOW_BYTES // aggregate_size, 1), _MAX_TASK_COUNT)
+        await gather_all(copy_remaining() for _ in range(task_count))
+
+    async def _copy_round(self, source: RepairingSource, slicing: Slicing, round_number: int) -> None:
+        try:
+            await source.repair_round(slicing, round_number)
+        except (OSError, *TRANSIENT_ERRORS) as error:
+            if self._error is None:
+                _logger.warning("round %d cannot be copied yet: %s", round_number, error)
+            self._error = round_number, str(error)
+            await asyncio.sleep(_RETRY_SECONDS)
+        else:
+            self.rounds.discard(round_number)
+            self._ranges = None
+            if self._error and self._error[0] == round_number:
+                self._error = None
