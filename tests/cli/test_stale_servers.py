@@ -166,4 +166,6 @@ def test_two_members_regain_a_quorum_after_a_failure_during_a_rejoin(cluster):
     call_member(cluster, survivor, "cluster/member/remove", {"ID": old_id})
     cluster.processes[lost_name].kill()
     cluster.processes[name].start()
-    wait_until(lambda: EtcdGateway(cluster.config).is_voting(cluster.config.servers[survivor]), 15)
+    wait_until(lambda: EtcdGateway(cluster.config).is_voting(cluster.config.servers[survivor]))
+    wait_for_message(cluster, name, "promoted to a voting member")
+    assert commit_round(cluster) == 2
