@@ -12,7 +12,7 @@ from pullpush.transport.credentials import SKETCH_SEED_FILE, read_sketch_seed
 @pytest.fixture
 def config(tmp_path):
     document = SimpleNamespace(spares=())
-    return SimpleNamespace(credentials_directory=tmp_path, servers={}, worker_hosts=[], document=document)
+    return SimpleNamespace(credentials_directory=tmp_path, servers={}, auditors={}, worker_hosts=[], document=document)
 
 
 def test_every_flipped_bit_of_a_new_seed_is_refused(config, tmp_path):
