@@ -30,7 +30,7 @@ TENSORS = {"weight": np.zeros(1024, np.float32)}
 ENVIRONMENT = {"device": "cpu"}
 TIMEOUT_SECONDS = 60
 # Without a drift correction, the sketch that a matching replay reports is zero.
-SETTINGS = AlgorithmSettings(rule="audited", drift_gain=0, upload_bits=32, download_bits=32)
+SETTINGS = AlgorithmSettings(rule="audited", byzantine_fraction=0.2, drift_gain=0, upload_bits=32, download_bits=32)
 
 
 def wait_until(predicate):
@@ -71,7 +71,7 @@ class MockWorker:
             state_hash=f"state-{self.index}-{round_number}",
             batch_count=10,
             is_reset=announcement.audit.must_reset or not self.slice_hashes,
-            rate_sums=np.ones(1, np.float32).tobytes(),
+            rate_sums=np.ones(len(slicing.manifest.tensors), np.float32).tobytes(),
             environment_hash=compute_environment_hash(ENVIRONMENT),
         )
         header = ContributionHeader(
@@ -232,17 +232,12 @@ class MockFleet:
 
 
 @contextlib.contextmanager
-def start_mock_fleet(directory, *, worker_count=5, auditor_count=1, spare_count=0, site_count=1, **run):
-    run = RunSettings(**{"rounds": 200, "local_steps": 10, "quorum": 3} | run)
-    options = {
-        "worker_count": worker_count,
-        "auditor_count": auditor_count,
-        "spare_count": spare_count,
-        "sketch_seed": 0,
-    }
-    settings = msgspec.structs.replace(SETTINGS, byzantine_fraction=0.2)
+def start_mock_fleet(directory, *, tensors=TENSORS, rounds=200, quorum=3, takeover_seconds=None, **options):
+    """`options` are those of `LocalCluster.create`."""
+    run = RunSettings(rounds=rounds, local_steps=10, quorum=quorum, takeover_seconds=takeover_seconds)
+    options = {"worker_count": 5, "auditor_count": 1, "sketch_seed": 0, "algorithm": SETTINGS} | options
     with (
-        start_array_cluster(directory, TENSORS, run, algorithm=settings, site_count=site_count, **options) as cluster,
+        start_array_cluster(directory, tensors, run, **options) as cluster,
         pullpush.Client(cluster.config.path, timeout_seconds=TIMEOUT_SECONDS) as client,
     ):
         thread = LoopThread()
@@ -250,7 +245,7 @@ def start_mock_fleet(directory, *, worker_count=5, auditor_count=1, spare_count=
         try:
             for auditor in fleet.auditors:
                 auditor.poll(has_idle_slot=False)
-            for index in range(worker_count):
+            for index in range(options["worker_count"]):
                 fleet.start_worker(index)
             yield fleet
         finally:

@@ -135,7 +135,8 @@ class AuditedSimulation(Simulation):
         super().run_round()
         self._store_rounds()
         self.audit_state = self.auditors.run_round(self.audit_state, self._are_auditors_up())
-        if reason := find_pause_reason(self.audit_state, self.settings.get_byzantine_count(len(self.states))):
+        byzantine_count = self.settings.get_byzantine_count(len(self.states))
+        if reason := find_pause_reason(self.audit_state.convicted_workers, byzantine_count):
             raise RuntimeError(reason)
         spare_count = int(self.options.spare_fraction * len(self.states) + 1e-9) - len(self.replacements)
         for worker, reason in list_replacements(self.audit_state, self.shard_sizes, self.policy)[:spare_count]:

@@ -14,7 +14,7 @@ from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.audit.picks import RETAINED_STATE_COUNT, list_retained_rounds
 from pullpush.algorithm.audit.spares import replace_worker
 from pullpush.algorithm.audit.state import Status, decode_state, encode_state
-from pullpush.algorithm.audit.verdicts import Outcome, Verdict, pardon_worker
+from pullpush.algorithm.audit.verdicts import Outcome, Verdict
 from pullpush.algorithm.audit.weights import find_weightless
 
 WORKERS = st.integers(0, 3)
@@ -96,12 +96,6 @@ class AuditMachine(RuleBasedStateMachine):
     def replace_worker(self, worker):
         self.call_fleets(lambda fleet: setattr(fleet, "state", replace_worker(fleet.state, worker)))
         self.stored_rounds[worker] = []
-
-    @precondition(lambda self: self.state.convicted_workers)
-    @rule()
-    def pardon_worker(self):
-        worker = self.state.convicted_workers[0]
-        self.call_fleets(lambda fleet: setattr(fleet, "state", pardon_worker(fleet.state, worker)))
 
     @rule()
     def add_worker(self):

@@ -14,7 +14,6 @@ from pullpush.algorithm.audit.verdicts import (
     Verdict,
     apply_result,
     find_pause_reason,
-    pardon_worker,
 )
 
 
@@ -180,22 +179,15 @@ def test_wrong_correction_requires_a_reset_and_never_convicts(fleet, error):
 
 
 @pytest.mark.parametrize(("byzantine_count", "limit"), [(0, 1), (1, 1), (4, 4)])
-def test_run_pauses_above_f_convicted_indices_until_a_pardon(fleet, byzantine_count, limit):
+def test_run_pauses_above_f_convicted_indices(fleet, byzantine_count, limit):
     for worker in range(limit):
         convict_worker(fleet, worker)
     fleet.state = replace_worker(fleet.state, 0)
     fleet.run_rounds(2)
     convict_worker(fleet, 0)  # The spare has the same index.
-    assert find_pause_reason(fleet.state, byzantine_count) is None
+    assert find_pause_reason(fleet.state.convicted_workers, byzantine_count) is None
     convict_worker(fleet, 20)
-    assert "20] were convicted" in find_pause_reason(fleet.state, byzantine_count)
-    fleet.state = pardon_worker(fleet.state, 20)
-    assert find_pause_reason(fleet.state, byzantine_count) is None
-    assert fleet.run_rounds(3)[20] == 0
-    assert fleet.audit_worker(20) == Verdict.PASSED
-    assert fleet.run_rounds()[20] > 0.9
-    with pytest.raises(ValueError, match="worker 20 is not among the convicted"):
-        pardon_worker(fleet.state, 20)
+    assert "20] were convicted" in find_pause_reason(fleet.state.convicted_workers, byzantine_count)
 
 
 def test_spare_does_not_answer_for_its_predecessor(fleet):

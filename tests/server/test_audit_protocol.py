@@ -128,7 +128,9 @@ def test_conviction_that_leaves_no_quorum_pauses_the_run_until_a_spare_comes(tmp
         fleet.run_rounds(3)
         auditor.report(auditor.take_task(4), "mismatch")
         fleet.send_contributions()
-        wait_until(lambda: "4 of 5 contributions have weight; workers [4]" in fleet.get_status().reason)
+        wait_until(
+            lambda: "4 of 5 contributions have weight; worker 4 awaits a second replay" in fleet.get_status().reason
+        )
         auditor.report(auditor.take_task(4), "mismatch")
         wait_until(lambda: fleet.get_status().state == "paused")
         wait_until(lambda: fleet.report_hosts().hosts.get(4) == "spare-0")

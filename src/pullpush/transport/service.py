@@ -45,6 +45,8 @@ MAX_WORKER_MESSAGE_BYTES = 1024
 WORKER_CHUNK_SIZE = 68 * 1024
 """Half a segment. Each connection buffers a chunk, and workers are many."""
 WORKER_BUFFER_SIZE = 32 * 1024
+_MAX_HEADER_BYTES = 128 * 1024
+"""The header of an audited contribution has a rate sum for each of up to MAX_TENSOR_COUNT tensors."""
 _BLOB_PATTERN = re.compile(r"([0-9]{1,18})/([0-9A-Za-z][0-9A-Za-z-]{0,63})/([0-9]{1,9})")
 """An aggregator forwards such a path under its own identity, which has no budget."""
 
@@ -206,6 +208,7 @@ class Service(ABC):
             keepalive_timeout=600,
             read_bufsize=WORKER_BUFFER_SIZE,
             auto_decompress=False,
+            max_field_size=_MAX_HEADER_BYTES,
         )
         handshakes = HandshakeQueue()
         loop = asyncio.get_running_loop()

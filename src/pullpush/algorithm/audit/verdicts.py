@@ -1,5 +1,6 @@
 """Turns the result of a replay into a verdict. Only a mismatch that two replays have found convicts."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -131,24 +132,14 @@ def apply_result(
     return _apply_pass(state, audit, policy), Verdict.PASSED
 
 
-def find_pause_reason(state: AuditState, byzantine_count: int) -> str | None:
-    """Returns why the run must pause until the operator pardons workers, or None."""
-    limit = max(byzantine_count, 1)
-    if len(state.convicted_workers) <= limit:
+def find_pause_reason(convicted_workers: Sequence[int], byzantine_count: int) -> str | None:
+    """Returns why the run must pause until the operator pardons some of the distinct `convicted_workers`, or None."""
+    if len(convicted_workers) <= (limit := max(byzantine_count, 1)):
         return None
     return (
-        f"workers {list(state.convicted_workers)} were convicted, which is more than max(f, 1) = {limit}; "
-        "the auditors' environment probably differs from the workers'"
+        f"workers {list(convicted_workers)} were convicted, which is more than max(f, 1) = {limit}, so the script or "
+        "an auditor probably does not replay exactly; correct that, and use `pullpush pardon`"
     )
-
-
-def pardon_worker(state: AuditState, worker: int) -> AuditState:
-    """Withdraws a conviction. If no spare has taken the index, the worker has weight again after its next audit."""
-    if worker not in state.convicted_workers:
-        raise ValueError(f"worker {worker} is not among the convicted workers {list(state.convicted_workers)}")
-    if state.standings.statuses[worker] == Status.CONVICTED:
-        state = _set_status(void_audits(state, worker), worker, Status.SUSPENDED)
-    return replace(state, convicted_workers=tuple(index for index in state.convicted_workers if index != worker))
 
 
 def list_unaudited_workers(state: AuditState) -> list[int]:

@@ -17,7 +17,7 @@ from pullpush.server.coordinator.exchange import Exchange
 from pullpush.server.coordinator.fleet import Fleet
 from pullpush.server.coordinator.placement import place_slices
 from pullpush.server.coordinator.reachability import Exclusions, Reachability
-from pullpush.server.coordinator.round_state import RoundState
+from pullpush.server.coordinator.round_state import Contribution, RoundState
 from pullpush.server.coordinator.schedule_votes import find_outvoted_workers
 from pullpush.server.coordinator.term import Term
 
@@ -85,8 +85,8 @@ class Collector:
         self._is_placing = True
         self.update_placement()
 
-    async def wait_for_seal(self) -> None:
-        """Returns once `state.contributions` may be sealed. Raises RunFailedError if too many workers diverge."""
+    async def wait_for_seal(self) -> dict[int, Contribution]:
+        """Returns the contributions to seal, by worker. Raises RunFailedError if too many workers diverge."""
         term = self._term
         state = self.state
         while True:
@@ -100,11 +100,15 @@ class Collector:
             decision = state.check_seal(time.monotonic(), self.fleet.connected, expected)
             self.wait_reason = decision.reason + self._describe_missing_workers()
             self.wait_reason += self._reachability.describe_reports()
-            if obstacle := self.audits and self.audits.find_seal_obstacle(state.contributions):
+            if decision.should_seal and (
+                obstacle := self.audits and self.audits.find_seal_obstacle(state.contributions)
+            ):
                 self.wait_reason = obstacle
             elif decision.should_seal:
                 self.sealed_at = time.monotonic()
-                return
+                exclusions = self.audits.find_exclusions(state.contributions) if self.audits else {}
+                state.refusals |= exclusions
+                return {worker: member for worker, member in state.contributions.items() if worker not in exclusions}
             if state.deadline_at != previous_deadline_at:
                 self.send_announcement()
             self._announce_discards()

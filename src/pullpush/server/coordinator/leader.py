@@ -102,10 +102,9 @@ class Leader:
             # Seal: fix the contributions, the membership and the position in the schedule.
             if audits:
                 audits.abandon_attempt()
-            await collector.wait_for_seal()
+            contributions = await collector.wait_for_seal()
             config = term.config
             membership = term.membership
-            contributions = dict(collector.state.contributions)
             headers = [contribution.header for contribution in contributions.values()]
             collect_seconds = collector.state.limit_to_fixed_deadline(collector.sealed_at - collector.opened_at)
             pace = self._pacer.plan_round(config, run.head, headers, collector.sealed_at, collect_seconds)
@@ -173,7 +172,7 @@ class Leader:
         )
         if not (audits := self.collector.audits):
             return status
-        if status.state == "collecting" and (reason := audits.find_pause_reason()):
+        if status.state in ("collecting", "paused") and (reason := audits.find_pause_reason()):
             status = msgspec.structs.replace(status, state="paused", reason=reason)
         return msgspec.structs.replace(status, audits=audits.get_status())
 

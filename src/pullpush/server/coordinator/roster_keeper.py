@@ -5,13 +5,13 @@ import logging
 import time
 from collections.abc import Collection, Set
 
+from pullpush.algorithm.audit.verdicts import find_pause_reason
 from pullpush.concurrency import start_task
 from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import Assignment, HostStates
 from pullpush.protocol.roster import Revocation, Roster, select_hosts
-from pullpush.server.coordinator.audits.dismissals import find_pause_reason
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.host_presence import (
     CHECK_SECONDS,
@@ -157,12 +157,12 @@ class RosterKeeper:
             current = roster_changes.get_roster(membership)
             vacant = {index for index in absent - connected if current.hosts[index] == roster.hosts[index]}
             revoked = current.find_revoked_indices(membership.revoked_workers)
-            audits, byzantine_count = self._collector.audits, term.config.byzantine_count
-            if find_pause_reason(current, byzantine_count):  # The convicts are probably honest, so keep the spares.
-                return membership
+            if find_pause_reason(current.list_convicted_workers(), term.config.byzantine_count):
+                return membership  # The convicted hosts are probably honest, so no spare is spent on them.
             waiting_hosts = self._presence.list_reporting_hosts(time.monotonic())
             membership = roster_changes.plan_takeovers(membership, vacant | revoked, waiting_hosts)
-            membership = audits.plan_replacements(membership, waiting_hosts) if audits else membership
+            if audits := self._collector.audits:
+                membership = audits.plan_replacements(membership, waiting_hosts)
             contributors = (connected & set(head.contributors)) - term.run.revoked
             return roster_changes.count_contributors(membership, contributors, term.config.algorithm)
 

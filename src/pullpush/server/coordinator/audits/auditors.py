@@ -2,15 +2,16 @@
 
 import math
 import secrets
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.audit.verdicts import Outcome
 from pullpush.config import AuditorSpec
-from pullpush.protocol.audit import AuditorPoll, ReplayEnvironment, StateRequest, compute_environment_hash
+from pullpush.protocol.audit import AuditorPoll, ReplayClaim, ReplayEnvironment, StateRequest, compute_environment_hash
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.server.coordinator.audits.history import AuditHistory
 from pullpush.server.coordinator.audits.weighing import get_claim
@@ -73,6 +74,10 @@ class AuditorPool:
         self.deferred: dict[int, tuple[AssignedAudit, float]] = {}
         """By worker: an audit that awaits its retry, and when its state was reported missing."""
         self._auditors: dict[str, _Auditor] = {}
+        self._failing_names: set[str] = set()
+        """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
+        self._seen_hashes: set[str] = set()
+        """Every environment that an auditor has had in this term."""
         self._sites = self._environment_hashes = np.array([], np.str_)
 
     def set_fleet(self, specs: Iterable[AuditorSpec], worker_sites: Sequence[str], history: AuditHistory) -> None:
@@ -89,9 +94,12 @@ class AuditorPool:
         if auditor is None or auditor.incarnation != poll.incarnation:
             environment_hash = compute_environment_hash(poll.environment)
             auditor = self._auditors[name] = _Auditor(poll.incarnation, poll.environment, environment_hash, now)
+            self._seen_hashes.add(environment_hash)
         auditor.polled_at = now
         own_ids = {audit_id for audit_id, audit in self.assigned.items() if audit.auditor.name == name}
-        return [self.assigned.pop(audit_id) for audit_id in own_ids.difference(poll.running_audit_ids)]
+        if lost_ids := own_ids.difference(poll.running_audit_ids):
+            self._failing_names.add(name)
+        return [self.assigned.pop(audit_id) for audit_id in lost_ids]
 
     def remove_orphans(self, now: float) -> list[AssignedAudit]:
         """Removes and returns the audits whose auditor is absent, or has been moved or removed."""
@@ -110,12 +118,16 @@ class AuditorPool:
         self.assigned[task.audit_id] = AssignedAudit(rule_id, task, self.specs[name], now, is_retry)
         return task
 
-    def add_transfer(self, audit: AssignedAudit, now: float, *, is_state_missing: bool) -> None:
-        """Notes whether the auditor of a finished audit has received its state."""
-        if (auditor := self._auditors.get(audit.auditor.name)) and audit.state_request:
-            if is_state_missing:
+    def finish_audit(self, audit: AssignedAudit, outcome: Outcome, now: float) -> None:
+        """Removes an audit that its auditor has reported, and notes whether that has received its state."""
+        del self.assigned[audit.task.audit_id]
+        name = audit.auditor.name
+        is_replayed = outcome in (Outcome.MATCH, Outcome.MISMATCH)
+        self._failing_names = self._failing_names - {name} if is_replayed else self._failing_names | {name}
+        if auditor := self._auditors.get(name):
+            if outcome == Outcome.MISSING_STATE:
                 auditor.missed_at = now
-            else:
+            elif is_replayed and audit.state_request:
                 auditor.reached_at = max(auditor.reached_at, audit.assigned_at)
 
     def pop_retry(self, name: str, is_readable: Mask) -> AssignedAudit | None:
@@ -143,9 +155,9 @@ class AuditorPool:
         return is_readable
 
     def find_audited(self, now: float) -> Mask:
-        """Returns by worker whether a live and reachable auditor can replay its rounds."""
+        """Returns by worker whether a live auditor, whose newest audit did not fail, can replay its rounds."""
         is_audited = np.zeros(len(self._sites), np.bool_)
-        for name in filter(self.is_reachable, self.list_live(now)):
+        for name in set(self.list_live(now)) - self._failing_names:
             is_audited |= self.find_readable(name)
         return is_audited
 
@@ -155,18 +167,25 @@ class AuditorPool:
             return True
         return any(other != name and self.find_readable(other)[worker] for other in self.list_live(now))
 
-    def find_site_environments(self, site: str, now: float) -> dict[str, ReplayEnvironment]:
-        """Returns by hash the environments of the auditors of `site`, or nothing while they cannot judge a worker's.
+    def list_environments(self, site: str, now: float) -> list[ReplayEnvironment]:
+        """Returns the environments of the auditors of `site`, or none while they cannot judge a worker's.
 
-        That is so until they have polled, and if no worker with a contribution has any of these environments.
+        That is so until they have polled, and if no worker that they read has contributed with any of them.
         """
         names = [name for name, spec in self.specs.items() if spec.site in (None, site)]
-        auditors = [self._auditors[name] for name in names if name in self._auditors]
-        if len(auditors) < len(names) and now < self._started_at + _START_SECONDS:
-            return {}
-        environments = {auditor.environment_hash: auditor.environment for auditor in auditors}
-        claimed_hashes = set(self._environment_hashes.tolist()) - {""}
-        return {} if claimed_hashes and claimed_hashes.isdisjoint(environments) else environments
+        auditors = {name: self._auditors[name] for name in names if name in self._auditors}
+        if not auditors or (len(auditors) < len(names) and now < self._started_at + _START_SECONDS):
+            return []
+        environments = {auditor.environment_hash: auditor.environment for auditor in auditors.values()}
+        is_read = np.any([self._find_shards(name) for name in auditors], axis=0)
+        claimed_hashes = set(self._environment_hashes[is_read].tolist()) - {""}
+        return [] if claimed_hashes and claimed_hashes.isdisjoint(environments) else list(environments.values())
+
+    def find_unverifiable(self, claims: Mapping[int, ReplayClaim], now: float) -> set[int]:
+        """Returns the workers whose environment no auditor has had, while their site's auditors can judge it."""
+        unknown = {worker for worker, claim in claims.items() if claim.environment_hash not in self._seen_hashes}
+        sites = {site for site in set(self._sites[list(unknown)].tolist()) if self.list_environments(site, now)}
+        return {worker for worker in unknown if self._sites[worker] in sites}
 
     def _find_shards(self, name: str) -> Mask:
         site = self.specs[name].site

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.spares import ReplacementReason, list_replacements
 from pullpush.algorithm.audit.state import AuditState, Status
+from pullpush.config import Config
 from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes
 from pullpush.protocol.audit import AuditEvent
@@ -15,17 +16,6 @@ from pullpush.protocol.roster import Dismissal, Roster
 from pullpush.server.coordinator.audits.weighing import POLICY
 
 _IRREGULARITIES = ReplacementReason.RESETS, ReplacementReason.ABSENT, ReplacementReason.FEW_STEPS
-
-
-def find_pause_reason(roster: Roster, byzantine_count: int) -> str | None:
-    """Returns why the run must pause until the operator pardons workers, or None."""
-    workers = roster.list_convicted_workers()
-    if len(workers) <= (limit := max(byzantine_count, 1)):
-        return None
-    return (
-        f"workers {workers} were convicted, which is more than max(f, 1) = {limit}, so the script or an auditor "
-        "probably does not replay exactly; correct that, and use `pullpush pardon`"
-    )
 
 
 def add_dismissals(membership: Membership, dismissals: Iterable[Dismissal]) -> Membership:
@@ -88,13 +78,19 @@ class ReplacementQueue:
     def __init__(self) -> None:
         self._listed_at: dict[Dismissal, float] = {}
 
-    def update_entries(self, state: AuditState, roster: Roster, shard_sizes: list[float], now: float) -> None:
+    def update_entries(self, state: AuditState, roster: Roster, config: Config, now: float) -> None:
         """Takes the rule's current list. `state` must reflect `roster`."""
-        replacements = list_replacements(state, np.array(shard_sizes), POLICY) if len(state.standings.statuses) else []
+        standings = state.standings
+        replacements = list_replacements(state, np.array(config.shard_sizes), POLICY) if len(standings.statuses) else []
+        ignored_reasons = {ReplacementReason.CONVICTED}  # Like a revoked host's, those indices are vacant.
+        if np.count_nonzero(standings.correction_failure_counts) > max(config.byzantine_count, 1):
+            ignored_reasons.add(
+                ReplacementReason.WRONG_CORRECTIONS
+            )  # Honest workers fail too, so the check is at fault.
         entries = (
             Dismissal(worker=worker, host=roster.hosts[worker], reason=reason.value)
             for worker, reason in replacements
-            if reason != ReplacementReason.CONVICTED
+            if reason not in ignored_reasons
         )
         self._listed_at = {entry: self._listed_at.get(entry, now) for entry in entries}
 

@@ -16,7 +16,8 @@ from pullpush.server.coordinator.audits.auditors import AssignedAudit, AuditorPo
 from pullpush.server.coordinator.audits.history import AuditHistory
 from pullpush.server.coordinator.audits.weighing import POLICY
 
-_MAX_DETAIL_LENGTH = 500
+_MAX_DETAIL_LENGTH = 300
+"""Every later record repeats the detail of a conviction."""
 _LOST = ReplayResult(Outcome.LOST)
 
 
@@ -42,11 +43,8 @@ class AuditDispatcher:
         if audit is None or audit.auditor.name != name:
             return False
         result = self._parse_report(audit.task, report)
-        del self.pool.assigned[report.audit_id]
-        is_state_missing = result.outcome == Outcome.MISSING_STATE
-        if result.outcome != Outcome.LOST:
-            self.pool.add_transfer(audit, now, is_state_missing=is_state_missing)
-        if is_state_missing and not audit.is_retry:
+        self.pool.finish_audit(audit, result.outcome, now)
+        if result.outcome == Outcome.MISSING_STATE and not audit.is_retry:
             if self.pool.deferred.setdefault(audit.task.worker, (audit, now))[0] is audit:
                 return True
             result = _LOST
@@ -83,14 +81,14 @@ class AuditDispatcher:
         if retry := pool.pop_retry(name, is_readable):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
 
-        is_readable[list(pool.deferred)] = False
         if state.revealable_evidence:  # While no round commits, a second replay of a verified one shows nothing.
             is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
             is_verified[list(state.pins)] = False
             is_readable &= ~is_verified
         # Workers without weight go first, and those that withhold their states could keep an auditor to themselves.
-        masks = [] if pool.is_reachable(name) else [is_readable & (standings.statuses == Status.ACTIVE)]
-        for mask in (*masks, is_readable):
+        is_control = is_readable & (standings.statuses == Status.ACTIVE)
+        is_control[list(pool.deferred)] = False
+        for mask in (is_readable,) if pool.is_reachable(name) else (is_control, is_readable):
             state, rule_id = assign_audit(state, mask, POLICY, self._secret)
             if rule_id is not None:
                 self.history = AuditHistory(state, self.history.ledger)

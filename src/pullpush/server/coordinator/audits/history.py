@@ -32,6 +32,8 @@ class Ledger(Struct, frozen=True, kw_only=True):
     """The result of `_count_tenures` for the roster that the history reflects."""
     accusers: dict[int, str] = {}
     """By worker: the auditor that last reported a mismatch."""
+    unreset_workers: frozenset[int] = frozenset()
+    """Those that were sealed while they had to reset. Each has since been ordered to, at the start of a round."""
     verdict_counts: dict[str, int] = {}
 
 
@@ -82,7 +84,10 @@ class AuditHistory(Struct, frozen=True):
         for worker in changed:
             state = replace_worker(state, worker)
         contributions = {key: entries for key, entries in self.ledger.contributions.items() if key not in changed}
-        return AuditHistory(state, replace(self.ledger, contributions=contributions, tenures=tenures))
+        ledger = replace(
+            self.ledger, contributions=contributions, unreset_workers=self.ledger.unreset_workers - changed
+        )
+        return AuditHistory(state, replace(ledger, tenures=tenures))
 
 
 def _count_tenures(roster: Roster) -> dict[int, tuple[int, int]]:

@@ -1,6 +1,7 @@
 """The audits of one term of leadership, as the rounds, the roster and the requests see them."""
 
 import logging
+import textwrap
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Set
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import list_retained_rounds
 from pullpush.algorithm.audit.state import Status
-from pullpush.algorithm.audit.verdicts import list_unaudited_workers
+from pullpush.algorithm.audit.verdicts import find_pause_reason, list_unaudited_workers
 from pullpush.concurrency import Signal
 from pullpush.errors import RefusedError
 from pullpush.protocol.audit import AuditEvent, AuditOrder, AuditorPoll, AuditReport, AuditStatus, ReplayEnvironment
@@ -23,7 +24,7 @@ from pullpush.server.coordinator.audits import dismissals
 from pullpush.server.coordinator.audits.dispatcher import AuditDispatcher
 from pullpush.server.coordinator.audits.history import AuditHistory, load_history
 from pullpush.server.coordinator.audits.orders import create_orders
-from pullpush.server.coordinator.audits.weighing import SealedAudits, get_claim, select_weightless
+from pullpush.server.coordinator.audits.weighing import SealedAudits, find_exclusions, get_claim, select_weightless
 from pullpush.server.coordinator.round_state import Contribution
 from pullpush.server.coordinator.term import Term
 from pullpush.transport.credentials import read_audit_secret
@@ -78,25 +79,36 @@ class AuditKeeper:
 
     def find_pause_reason(self) -> str | None:
         """Returns why the run waits for a pardon."""
-        return dismissals.find_pause_reason(self._roster, self._term.config.byzantine_count)
+        return find_pause_reason(self._roster.list_convicted_workers(), self._term.config.byzantine_count)
+
+    def find_exclusions(self, contributions: Mapping[int, Contribution]) -> dict[int, str]:
+        """Returns the workers whose contributions must not be sealed, each with the reason for the record."""
+        claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
+        unverifiable = self._dispatcher.pool.find_unverifiable(claims, time.monotonic())
+        round_number, limit = self._term.run.head.round + 1, self._term.config.byzantine_count
+        return find_exclusions(self._dispatcher.history, round_number, claims, unverifiable, limit)
 
     def find_seal_obstacle(self, contributions: Mapping[int, Contribution]) -> str | None:
-        """Returns why the audits do not let `contributions` be sealed now."""
+        """Returns why the audits do not let `contributions`, which are at least a quorum, be sealed now."""
         if self._convictions:
             return f"committing the conviction of worker {self._convictions[0].worker}"
-        quorum = self._term.config.quorum
-        if (reason := self.find_pause_reason()) or len(contributions) < quorum:
-            return reason
-        weightless = self._select_weightless(contributions)
-        if (count := len(contributions) - len(weightless)) < quorum:
-            return (
-                f"{count} of {quorum} contributions have weight; workers {sorted(weightless)} await a second replay, "
-                "have no auditor's environment, or are retired until a spare or `pullpush pardon` restores them"
-            )
-        return None
+        exclusions, quorum = self.find_exclusions(contributions), self._term.config.quorum
+        sealed = {worker: contribution for worker, contribution in contributions.items() if worker not in exclusions}
+        weightless = self._select_weightless(sealed)
+        if (count := len(sealed) - len(weightless)) >= quorum:
+            return self.find_pause_reason()
+        statuses = self._dispatcher.history.state.standings.statuses
+        remedies = {
+            Status.MISMATCHED: "awaits a second replay",
+            Status.RETIRED: "is retired until a spare comes, or until `pullpush pardon`",
+        }
+        causes = {worker: f"is refused as {reason}" for worker, reason in exclusions.items()}
+        causes |= {worker: remedies.get(statuses[worker], "is convicted") for worker in weightless}
+        details = "; ".join(f"worker {worker} {cause}" for worker, cause in sorted(causes.items()))
+        return f"{count} of {quorum} contributions have weight; {textwrap.shorten(details, 400)}"
 
     def seal_round(self, contributions: Mapping[int, Contribution]) -> SealedAudits:
-        """Returns the rule's inputs for an attempt."""
+        """Returns the rule's inputs for an attempt. `contributions` has none of the exclusions."""
         term, roster = self._term, self._roster
         run, config = term.run, term.config
         self._is_sealed = True
@@ -137,7 +149,7 @@ class AuditKeeper:
     def list_environments(self, worker: int) -> tuple[ReplayEnvironment, ...]:
         """Returns the environments of which `worker` must have one, or none if it is not to be checked."""
         site = self._term.config.worker_sites[worker]
-        return tuple(self._dispatcher.pool.find_site_environments(site, time.monotonic()).values())
+        return tuple(self._dispatcher.pool.list_environments(site, time.monotonic()))
 
     # The roster
 
@@ -206,18 +218,9 @@ class AuditKeeper:
         return ~np.isin(np.arange(self._term.config.worker_count), list(self._term.run.revoked))
 
     def _select_weightless(self, contributions: Mapping[int, Contribution]) -> set[int]:
-        config, pool = self._term.config, self._dispatcher.pool
         claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
-        environments = {site: pool.find_site_environments(site, time.monotonic()) for site in set(config.worker_sites)}
-        unverifiable = {
-            worker
-            for worker, claim in claims.items()
-            if (hashes := environments[config.worker_sites[worker]]) and claim.environment_hash not in hashes
-        }
-        if len(unverifiable) > config.byzantine_count:  # Some of them are honest, so an auditor's has changed.
-            unverifiable = set()
         round_number = self._term.run.head.round + 1
-        return select_weightless(self._dispatcher.history.state, round_number, claims, unverifiable, config.quorum)
+        return select_weightless(self._dispatcher.history.state, round_number, claims, self._term.config.quorum)
 
     def _assign_task(self, name: str) -> AuditTask | None:
         is_open = not (self._is_sealed or self._term.run.head.commit.is_final or self._term.has_ended)
@@ -236,7 +239,6 @@ class AuditKeeper:
         self._convictions = [conviction for conviction in self._convictions if conviction not in roster.dismissals]
         if not self._is_sealed:
             dispatcher.history = dispatcher.history.follow_roster(roster)
-            self._replacements.update_entries(dispatcher.history.state, roster, config.shard_sizes, time.monotonic())
         dispatcher.pool.set_fleet(roster.auditors, config.worker_sites, dispatcher.history)
         self._apply_results(is_announced=is_announced, has_changed=True)
 
@@ -261,6 +263,8 @@ class AuditKeeper:
             else:
                 self._events.append(event)
         if has_changed or self._dispatcher.history is not previous:
+            state = self._dispatcher.history.state
+            self._replacements.update_entries(state, self._roster, self._term.config, time.monotonic())
             self._update_orders(is_announced=is_announced)
             self._changed.notify()
 

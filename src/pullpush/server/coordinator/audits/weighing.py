@@ -32,28 +32,42 @@ def get_claim(contribution: Contribution | AuditedContribution) -> ReplayClaim:
     return contribution.header.replay
 
 
-def select_weightless(
-    state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim], unverifiable: Set[int], quorum: int
-) -> set[int]:
-    """Returns the workers in `claims` that get no weight. `unverifiable` ones never get any.
+def find_exclusions(
+    history: AuditHistory, round_number: int, claims: Mapping[int, ReplayClaim], unverifiable: Set[int], limit: int
+) -> dict[int, str]:
+    """Returns the workers in `claims` that are not sealed, since no audit could verify them, each with a reason.
+
+    They count as absent, so a spare takes over in time. More than `limit` = f `unverifiable` ones include an honest
+    worker, which shows that an auditor's environment is at fault.
+    """
+    invalid = _find_invalid(history.state, round_number, claims)
+    exclusions = dict.fromkeys(invalid & history.ledger.unreset_workers, "not-reset")
+    return exclusions | dict.fromkeys(unverifiable if len(unverifiable) <= limit else (), "wrong-environment")
+
+
+def select_weightless(state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim], quorum: int) -> set[int]:
+    """Returns the workers in `claims` that are sealed without weight.
 
     A suspension ends only through the audit of a later round, which needs commits. So as many suspended workers keep
     their weight as the quorum needs. They are audited first, and a mismatch or a retirement ends this exemption.
     """
     standings = copy_table(state.standings, max(claims, default=0) + 1)
-    has_unseen_rounds = round_number > state.round_number + 1
-    weightless = {
-        worker for worker in claims if standings.statuses[worker] > Status.SUSPENDED or worker in unverifiable
-    }
-    invalid = {worker for worker, claim in claims.items() if not (claim.is_reset or standings.has_valid_state[worker])}
-    invalid = set() if has_unseen_rounds else invalid
-    suspended = (
-        invalid.union(worker for worker in claims if standings.statuses[worker] == Status.SUSPENDED) - weightless
-    )
+    weightless = {worker for worker in claims if standings.statuses[worker] > Status.SUSPENDED}
+    invalid = _find_invalid(state, round_number, claims)
+    suspended = invalid.union(worker for worker in claims if standings.statuses[worker] == Status.SUSPENDED)
+    suspended -= weightless
     exempt_count = max(quorum - (len(claims) - len(weightless) - len(suspended)), 0)
     failure_counts = standings.missing_state_counts + standings.correction_failure_counts
     ranking = sorted(suspended, key=lambda worker: (worker in invalid, failure_counts[worker], worker))
     return weightless.union(ranking[exempt_count:])
+
+
+def _find_invalid(state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim]) -> set[int]:
+    """Returns the workers that must reset and have not. After a gap, the rule accepts every state."""
+    if round_number > state.round_number + 1:
+        return set()
+    has_valid_state = copy_table(state.standings, max(claims, default=0) + 1).has_valid_state
+    return {worker for worker, claim in claims.items() if not (claim.is_reset or has_valid_state[worker])}
 
 
 @dataclass(frozen=True)
@@ -124,8 +138,11 @@ class SealedAudits:
             for worker, contribution in self.contributions.items()
         }
         verdict_counts = Counter(self.history.ledger.verdict_counts) + Counter(event.verdict for event in self.events)
-        history = AuditHistory(state, replace(self.history.ledger, verdict_counts=dict(verdict_counts)))
-        history = history.add_contributions(added)
+        has_valid_state = copy_table(state.standings, len(self.shard_sizes)).has_valid_state
+        unreset_workers = self.history.ledger.unreset_workers.union(added)
+        unreset_workers = frozenset(worker for worker in unreset_workers if not has_valid_state[worker])
+        ledger = replace(self.history.ledger, verdict_counts=dict(verdict_counts), unreset_workers=unreset_workers)
+        history = AuditHistory(state, ledger).add_contributions(added)
         stored_history = history.encode(self.generation, self.round_number)
         return AuditedWeights(result, correction_factor, history, stored_history, self.events)
 

@@ -1,0 +1,83 @@
+"""The leader's pure decisions on convictions, replacements and calibration rounds."""
+
+import pytest
+from msgspec.structs import replace
+
+from harness.audit_fleet import AuditFleet
+from pullpush.algorithm.audit.gaps import skip_round
+from pullpush.algorithm.audit.verdicts import Verdict
+from pullpush.config import Config, SpareSpec, WorkerGroup
+from pullpush.errors import RefusedError
+from pullpush.protocol import roster_changes
+from pullpush.protocol.membership import Membership
+from pullpush.protocol.roster import Dismissal
+from pullpush.server.coordinator.audits import dismissals
+from pullpush.server.coordinator.audits.history import AuditHistory
+from tests.server.builders import create_config
+
+CONVICTION = Dismissal(worker=1, host="first", reason="convicted")
+
+
+def create_membership(hosts=("first", "second", "third")):
+    config = create_config(site_count=1)
+    workers = tuple(WorkerGroup(host=host, site="a", count=2) for host in hosts)
+    document = replace(config.document, workers=workers, spares=(SpareSpec(host="spare"),))
+    return Membership.from_config(Config(document, config.path))
+
+
+def test_conviction_bars_every_index_of_its_host_until_a_pardon():
+    fleet = AuditFleet(6)
+    fleet.run_rounds(2)
+    convicted = dismissals.add_dismissals(create_membership(), [CONVICTION])
+    assert (convicted.roster.find_revoked_indices(), convicted.roster.list_convicted_workers()) == ({0, 1}, [1])
+    taken_over = roster_changes.plan_takeovers(convicted, [0, 1], {"first", "spare"})
+    assert (taken_over.roster.hosts[:2], taken_over.roster.find_revoked_indices()) == (("spare", "first"), {1})
+    assert roster_changes.plan_takeovers(taken_over, [0], {"first"}) == taken_over
+
+    pardoned = dismissals.plan_pardon(taken_over, {1}, fleet.state)
+    assert pardoned.roster.find_refusal("first", 1, pardoned.roster.find_revoked_indices()) is None
+    assert roster_changes.plan_takeovers(pardoned, [0], {"first"}).roster.hosts[0] == "first"
+    state = AuditHistory(fleet.state).follow_roster(pardoned.roster).state
+    assert state.standings.has_valid_state.tolist() == [False, False, True, True, True, True]
+
+
+def test_host_that_the_rule_replaced_never_gets_its_index_back():
+    dismissal = Dismissal(worker=0, host="first", reason="resets")
+    assert dismissals.plan_replacements(create_membership(), [dismissal], {"first"}) == create_membership()
+    replaced = dismissals.plan_replacements(create_membership(), [dismissal], {"first", "spare"})
+    assert replaced.roster.hosts[:2] == ("spare", "first")
+    assert roster_changes.plan_takeovers(replaced, [0], {"first"}) == replaced
+    algorithm = create_config().algorithm
+    edited = roster_changes.plan_edit(replaced, create_membership(("other", "second", "third")), algorithm)
+    with pytest.raises(RefusedError, match="gives worker 0 to host first, which the audits dismissed"):
+        roster_changes.plan_edit(edited, create_membership(), algorithm)
+
+
+@pytest.mark.parametrize(("failing_count", "expected_count"), [(2, 2), (3, 0)])
+def test_wrong_corrections_of_more_than_f_workers_cost_no_index(failing_count, expected_count):
+    config = create_config(20)
+    fleet = AuditFleet(20)
+    for _ in range(2):
+        fleet.run_rounds(resets=range(failing_count))
+        fleet.run_rounds(2)
+        for worker in range(failing_count):
+            assert fleet.audit_worker(worker, correction_error=1e6) == Verdict.RESET
+    queue = dismissals.ReplacementQueue()
+    queue.update_entries(fleet.state, Membership.from_config(config).roster, config, now=0)
+    assert len(queue.list_due(takeover_seconds=60, now=0)) == expected_count
+
+
+def test_no_audit_includes_or_spans_a_calibration_round_and_it_leaves_the_tolerances():
+    fleet = AuditFleet(10)
+    fleet.run_rounds(3)
+    inputs = fleet.create_inputs(resets=[1])
+    fleet.state = skip_round(fleet.state, 4, inputs.sealed.workers, inputs.is_reset, 10)
+    assert fleet.assign_audit() is None
+    assert fleet.state.standings.has_valid_state.tolist() == [index != 1 for index in range(10)]
+    fleet.run_rounds(shifts={0: 5})
+    assert fleet.assign_audit() is None
+    fleet.run_rounds()
+    audit_id = fleet.assign_audit(0)
+    assert fleet.state.running_audits[audit_id].rounds == (5,)
+    assert not fleet.state.histories.correction_uncertainties.any()
+    assert not fleet.state.histories.reset_rates.any()

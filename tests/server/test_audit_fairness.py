@@ -1,0 +1,176 @@
+"""Evasions of an audit cost a worker its weight and its index, and a server's or an auditor's fault costs neither."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from harness.mock_audits import start_mock_fleet, wait_until
+from pullpush.errors import RefusedError
+from pullpush.protocol.layout import MAX_TENSOR_COUNT
+
+WRONG_CORRECTION = np.full(32, 1e9, np.float32).tobytes()
+
+
+def list_failures(fleet):
+    events = (event for record in fleet.client.get_records() for event in record.audit_events)
+    return [(event.worker, event.verdict) for event in events if event.verdict != "passed"]
+
+
+def withhold_state(fleet, worker):
+    """Reports the state as missing until that counts. Every other worker's audit passes."""
+    (auditor,) = fleet.auditors
+    fleet.run_rounds(3)
+    task = auditor.take_task(worker)
+    auditor.report(task, "missing_state")
+    fleet.run_rounds()
+    control = auditor.poll()
+    assert control.worker != worker
+    auditor.report(control)
+    retry = auditor.poll()
+    assert retry.audit_id != task.audit_id
+    assert retry.contributions == task.contributions
+    auditor.report(retry, "missing_state")
+
+
+def test_worker_that_withholds_two_states_is_retired_until_a_pardon_or_a_spare(tmp_path):
+    with start_mock_fleet(tmp_path, spare_count=1) as fleet:
+        withhold_state(fleet, 1)
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        withhold_state(fleet, 1)
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        fleet.pardon(1)
+        wait_until(lambda: fleet.workers[1].announcement.audit.must_reset)
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+
+        withhold_state(fleet, 1)
+        withhold_state(fleet, 1)
+        wait_until(lambda: fleet.report_hosts().hosts[1] == "spare-0")
+        fleet.start_worker(1, "spare-0")
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        verdicts = ["suspended", "retired", "pardoned", "suspended", "retired", "replaced"]
+        assert list_failures(fleet) == [(1, verdict) for verdict in verdicts]
+        assert fleet.get_roster().is_dismissed("worker-1", 1)
+
+
+def test_auditor_that_no_worker_reaches_suspends_nobody(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        earlier_task = auditor.poll()
+        missed_rounds = {}
+        for _ in range(15):
+            task = auditor.poll()
+            missed_rounds.setdefault(task.worker, task.contributions[0].header.round)
+            auditor.report(task, "missing_state")
+            auditor.report(earlier_task)  # Its state arrived before the outage.
+            fleet.run_rounds()
+        for worker, round_number in missed_rounds.items():
+            assert round_number in fleet.workers[worker].announcement.audit.retained_rounds
+        replayed_rounds = set()
+        while task := auditor.poll():
+            replayed_rounds.add((task.worker, task.contributions[0].header.round))
+            auditor.report(task)
+        assert replayed_rounds >= missed_rounds.items()
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        assert list_failures(fleet) == []
+
+
+def test_suspended_worker_keeps_its_weight_while_the_quorum_needs_it(tmp_path):
+    with start_mock_fleet(tmp_path, quorum=4) as fleet:
+        withhold_state(fleet, 1)
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        fleet.stop_worker(4)
+        assert fleet.run_rounds(2).contributors == (0, 1, 2, 3)
+        assert fleet.get_status().audits.suspended_workers == [1]
+        fleet.auditors[0].report(fleet.auditors[0].take_task(1))
+        assert fleet.get_status().audits.suspended_workers == []
+
+
+def test_worker_that_ignores_a_reset_or_has_no_auditors_environment_is_not_sealed(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        auditor.report(auditor.take_task(1), correction_sketches=WRONG_CORRECTION)
+        wait_until(lambda: fleet.workers[1].announcement.audit.must_reset)
+        fleet.workers[1].claim_changes = {"is_reset": False}
+        fleet.workers[2].claim_changes = {"environment_hash": "unknown"}
+        record = fleet.run_rounds()
+        assert (record.filtered, record.refusals) == ([1], {2: "wrong-environment"})
+        assert fleet.run_rounds().refusals == {1: "not-reset", 2: "wrong-environment"}
+        fleet.workers[1].claim_changes = fleet.workers[2].claim_changes = {}
+        fleet.run_rounds(2)
+        auditor.report(auditor.take_task(1))
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+
+
+def test_spare_replaces_a_worker_that_keeps_resetting(tmp_path):
+    with start_mock_fleet(tmp_path, spare_count=1, takeover_seconds=5) as fleet:
+        fleet.workers[3].claim_changes = {"is_reset": True}
+        fleet.run_rounds(5)
+        assert fleet.report_hosts().hosts[3] == "worker-3"
+        wait_until(lambda: fleet.report_hosts().hosts[3] == "spare-0")
+        fleet.start_worker(3, "spare-0")
+        assert [(event.verdict, event.detail) for event in fleet.run_rounds().audit_events] == [("replaced", "resets")]
+
+
+def test_replay_gets_the_true_gain_factor_in_place_of_a_false_claim(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        fleet.workers[0].claim_changes = {"gain_factor": 1.5}
+        fleet.workers[1].claim_changes = {"gain_factor": 1 - 2**-53}
+        fleet.run_rounds(2)
+        tasks = [fleet.auditors[0].poll() for _ in range(5)]
+        gain_factors = {task.worker: task.contributions[0].gain_factor for task in tasks}
+        assert (gain_factors[0], gain_factors[1]) == (1, 1 - 2**-53)
+
+
+def test_worker_keeps_a_state_for_as_long_as_a_successor_could_ask_for_it(tmp_path):
+    with start_mock_fleet(tmp_path, site_count=3, use_etcd=True) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        auditor.report(auditor.take_task(0), "mismatch")
+        task = auditor.take_task(0)
+        fleet.run_rounds(6)
+        auditor.report(task)  # The stored history still has this audit.
+        wait_until(lambda: not fleet.workers[0].announcement.audit.requests)
+        assert 2 in fleet.workers[0].announcement.audit.retained_rounds
+        epoch = fleet.workers[0].announcement.epoch
+        fleet.cluster.processes[fleet.get_status().leader].kill()
+        fleet.wait_for_announcement(lambda announcement: announcement.epoch > epoch)
+        assert auditor.poll().contributions == task.contributions
+
+
+def test_resume_ends_the_audits_of_earlier_rounds_and_keeps_the_convictions(tmp_path):
+    with start_mock_fleet(tmp_path, site_count=3) as fleet:
+        fleet.run_rounds(3)
+        fleet.convict(0)
+        fleet.run_rounds()
+        wait_until(lambda: {status.head_round for status in fleet.client.get_replica_statuses().values()} == {4})
+        for process in fleet.cluster.processes.values():
+            process.kill()
+        for name in fleet.cluster.processes.keys() - {"replica-2"}:
+            fleet.cluster.processes[name].start()
+        fleet.client.resume(4)
+        fleet.wait_for_announcement(lambda announcement: announcement.generation)
+        assert fleet.auditors[0].poll() is None
+        assert fleet.run_rounds().revoked == (0,)
+
+
+def test_removed_auditor_loses_its_audits_and_its_access(tmp_path):
+    with start_mock_fleet(tmp_path, auditor_count=2) as fleet:
+        first, second = fleet.auditors
+        fleet.run_rounds(3)
+        task = first.poll()
+        fleet.client.change_membership(
+            lambda old: replace(old, roster=replace(old.roster, auditors=old.roster.auditors[1:]))
+        )
+        wait_until(lambda: not fleet.workers[task.worker].announcement.audit.requests)
+        with pytest.raises(RefusedError, match="the run has no auditor auditor-0"):
+            first.report(task, "mismatch")
+        assert second.poll()
+        assert fleet.run_rounds().audit_events == ()
+
+
+def test_claim_of_a_model_with_the_most_tensors_fits_its_header(tmp_path):
+    tensors = {f"w{index}": np.zeros(1, np.float32) for index in range(MAX_TENSOR_COUNT)}
+    with start_mock_fleet(tmp_path, worker_count=1, quorum=1, tensors=tensors) as fleet:
+        assert fleet.run_rounds().contributors == (0,)
