@@ -153,19 +153,21 @@ class MockFleet:
         self._transports = {}
         self._slicing = Slicing(client.get_manifest())
 
-    def call(self, identity, route, message):
-        """Calls the leader, once there is one."""
+    def call(self, identity, route, message, server=None):
+        """Calls `server`, or else the leader, until it is available."""
 
-        async def call_leader_until_answered():
+        async def call_until_answered():
             if identity not in self._transports:
                 self._transports[identity] = Transport(self.cluster.config, identity)
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 while True:
                     with contextlib.suppress(UnavailableError):
+                        if server:
+                            return await self._transports[identity].call(server, route, message)
                         return await call_leader(self._transports[identity], route, message, 10)
                     await asyncio.sleep(0.1)
 
-        return self._thread.run(call_leader_until_answered())
+        return self._thread.run(call_until_answered())
 
     def get_status(self):
         return self.call(OPERATOR, routes.RUN_STATUS, None)

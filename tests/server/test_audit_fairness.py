@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from harness.mock_audits import start_mock_fleet, wait_until
 from pullpush.errors import RefusedError
+from pullpush.protocol import routes
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 WRONG_CORRECTION = np.full(32, 1e9, np.float32).tobytes()
@@ -164,8 +165,14 @@ def test_removed_auditor_loses_its_audits_and_its_access(tmp_path):
             lambda old: replace(old, roster=replace(old.roster, auditors=old.roster.auditors[1:]))
         )
         wait_until(lambda: not fleet.workers[task.worker].announcement.audit.requests)
+        wait_until(
+            lambda: len(fleet.client.get_replica_statuses()["replica-0"].accepted.membership.roster.auditors) == 1
+        )
         with pytest.raises(RefusedError, match="the run has no auditor auditor-0"):
             first.report(task, "mismatch")
+        with pytest.raises(RefusedError, match="the run has no auditor auditor-0"):
+            fleet.call(first.identity, routes.RECORDS, (0, 0), "replica-0")
+        assert fleet.call(second.identity, routes.RECORDS, (0, 0), "replica-0")
         assert second.poll()
         assert fleet.run_rounds().audit_events == ()
 

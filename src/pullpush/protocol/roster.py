@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from pullpush.config import AuditorSpec, Config
+from pullpush.errors import RefusedError
 
 DEFAULT_TAKEOVER_SECONDS = 60.0
 CONVICTION_REASON = "convicted"
@@ -148,6 +149,11 @@ class Roster(Struct, frozen=True, kw_only=True, omit_defaults=True, dict=True):
         """Returns `revoked_hosts` and the hosts that `revocations` name, by name or by an index."""
         indexed_hosts = (host for index, host in enumerate(self.first_hosts) if index in revocations)
         return {*self.revoked_hosts, *indexed_hosts, *select_hosts(revocations)}
+
+    def check_auditor(self, name: str) -> None:
+        """Raises RefusedError unless `name` is among `auditors`. A removed auditor still has a valid certificate."""
+        if all(spec.name != name for spec in self.auditors):
+            raise RefusedError("unknown-auditor", f"the run has no auditor {name}; list it, and run `pullpush init`")
 
     def find_refusal(self, host: str, index: int, revoked_indices: Collection[int]) -> tuple[str, str] | None:
         """Returns the reason and the detail if `host` may not use `index`. Only `revoked` is a final refusal."""

@@ -12,6 +12,7 @@ from pullpush.files import read_checked
 from pullpush.protocol import routes
 from pullpush.protocol.messages import ReplicaStatus
 from pullpush.protocol.records import AttemptId, Commit, Record, RoundTimings
+from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.replica.chain import Chain
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.sources import RECORD_BATCH_SIZE, Source
@@ -50,6 +51,8 @@ class ReplicaReads:
 
     async def _open_source(self, call: Call, round_number: int) -> Source:
         """Waits briefly for a round. A peer gets only what is intact here, so that repairs cannot form a cycle."""
+        if call.peer.role == "auditor" and (accepted := self._get_status().accepted):
+            get_roster(accepted.membership).check_auditor(call.peer.name)
         is_stored = await self._chain.changed.wait_until(lambda: self._chain.head_round >= round_number, 0.5)
         if call.peer.role == "replica" and (is_stored or not self._chain.is_loaded):
             return self._chain.source.local

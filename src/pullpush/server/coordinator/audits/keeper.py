@@ -14,7 +14,6 @@ from pullpush.algorithm.audit.picks import list_retained_rounds
 from pullpush.algorithm.audit.state import Status
 from pullpush.algorithm.audit.verdicts import find_pause_reason, list_unaudited_workers
 from pullpush.concurrency import Signal
-from pullpush.errors import RefusedError
 from pullpush.protocol.audit import AuditEvent, AuditOrder, AuditorPoll, AuditReport, AuditStatus, ReplayEnvironment
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.membership import Membership
@@ -168,7 +167,7 @@ class AuditKeeper:
 
     async def wait_for_task(self, name: str, poll: AuditorPoll) -> AuditTask | None:
         """Takes the heartbeat of the auditor `name`, and returns an audit if it has room for one."""
-        self._check_auditor(name)
+        self._roster.check_auditor(name)
         self._dispatcher.add_poll(name, poll, time.monotonic())
         self._apply_results()
         deadline = time.monotonic() + POLL_HOLD_SECONDS
@@ -181,7 +180,7 @@ class AuditKeeper:
 
     def add_report(self, name: str, report: AuditReport) -> bool:
         """Returns whether the audit was still running."""
-        self._check_auditor(name)
+        self._roster.check_auditor(name)
         is_running = self._dispatcher.add_report(name, report, time.monotonic())
         self._apply_results()
         self._changed.notify()
@@ -206,10 +205,6 @@ class AuditKeeper:
             unaudited_workers=list_unaudited_workers(history.state),
             verified_rounds=standings.verified_rounds.tolist(),
         )
-
-    def _check_auditor(self, name: str) -> None:
-        if all(spec.name != name for spec in self._roster.auditors):
-            raise RefusedError("unknown-auditor", f"the run has no auditor {name}; list it, and run `pullpush init`")
 
     def _list_events(self) -> tuple[AuditEvent, ...]:
         return *self._events, *dismissals.list_roster_events(get_roster(self._term.run.membership), self._roster)
