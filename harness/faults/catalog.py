@@ -18,6 +18,7 @@ from harness.faults import (
     interventions,
     lost_state,
     server_changes,
+    slow_hosts,
     submissions,
     worker_changes,
 )
@@ -357,6 +358,9 @@ for _shape in ("one site", "one link", "one-way", "two against two"):
 _register_kind("partition flapping", _flap_site, needs_network=True)
 _register_kind("packet loss", _degrade_link, "lose_packets", needs_network=True)
 _register_kind("packet delay", _degrade_link, "delay_packets", needs_network=True)
+for _role in ("aggregator", "leader", "replica"):
+    _register_kind(f"slow {_role}", slow_hosts.slow_down_server, _role, can_overlap=_role != "leader")
+_register_kind("cut aggregator", slow_hosts.cut_aggregator, resource="cuts")
 _register_kind("resume deposed leader", _resume_deposed_leader, blocks="other", can_overlap=False)
 _register_kind("scaled updates", _scale_updates, False, can_overlap=False)
 _register_kind("scaled updates at the quorum", _scale_updates, True, blocks="quorum", can_overlap=False)

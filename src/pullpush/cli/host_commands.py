@@ -48,6 +48,9 @@ def init(
     template: Annotated[Path | None, create_path_option("An earlier run's cluster file to take the rest from.")] = None,
     settings: Settings = None,
     resume: Resume = False,
+    allow_missing_rounds: Annotated[
+        bool, typer.Option("--allow-missing-rounds", help="Move an absent replica that may have a round's last copy.")
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Write a cluster file, the initial model and a bundle per host. After editing the file, run it again."""
@@ -76,7 +79,7 @@ def init(
     )
     config = plan.write_or_load(cluster_file)
     prepare_initial_model(config, command or [], initial_model, resume=resume)
-    submission = submit_cluster_file(config)
+    submission = submit_cluster_file(config, allow_missing_rounds=allow_missing_rounds)
     bundles = write_bundles(config)
     for path in list_obsolete_bundles(config):
         print(f"{path} is for a host that left the cluster file, and holds valid keys; delete it", file=sys.stderr)

@@ -19,6 +19,7 @@ from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.round_copies import RoundCopies
 from pullpush.protocol.training_metrics import MetricSummary
 from pullpush.storage.failure_file import read_failure_file
 
@@ -70,6 +71,8 @@ class Overview(Struct, kw_only=True):
     replicas: dict[str, ReplicaOverview] = {}
     removed_replicas: list[str] = []
     """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
+    copy_problem: str | None = None
+    """Which earlier rounds are not on a majority of the replicas that answer."""
     left_out_workers: list[LeftOutWorker] = []
     low_tensor_trusts: dict[int, float] = {}
     """By worker: the mean `lowest_trust` of the recent rounds, if it is under half of the worker's mean trust."""
@@ -190,5 +193,7 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
                 unreachable.discard(name)  # The leader lists it for that problem.
             round_number = replica.head.round if replica.head else None
             overview.replicas[name] = ReplicaOverview(round_number, replica.free_bytes, problem, replica.is_loaded)
+    answered = {name: status for name, status in statuses.items() if status}
+    overview.copy_problem = RoundCopies.from_view(ReplicaView(config, answered)).describe_problem()
     overview.servers = {name: name not in unreachable for name in (*config.servers, *overview.removed_replicas)}
     return view

@@ -67,6 +67,8 @@ def format_overview(overview: Overview) -> str:
             rows.append(("Replica", f"{name}: {', '.join(details)}"))
     if names := ", ".join(overview.removed_replicas):
         rows.append(("Warning", f"the run still counts {names}, since only commits change its replicas; keep it up"))
+    if overview.copy_problem:
+        rows.append(("Warning", overview.copy_problem))
     if leader and leader.membership_problem:
         rows.append(("Warning", leader.membership_problem))
     if trusts := ", ".join(f"#{worker} {trust:.0%}" for worker, trust in overview.low_tensor_trusts.items()):

@@ -161,4 +161,6 @@ def write_run_outputs(
         summary["held_out_metrics"] = evaluation.metrics
     summary |= extra_fields
     write_durably(output_directory / SUMMARY_FILE_NAME, [msgspec.json.format(msgspec.json.encode(summary)), b"\n"])
+    if head.commit.is_final:  # The operator takes the exit as permission to release the servers.
+        client.wait_for_copies(poll_evaluator)
     return summary
