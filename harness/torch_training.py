@@ -36,12 +36,14 @@ def save_module(path, model):
 
 
 @contextlib.contextmanager
-def start_cluster(directory, model, *, worker_count=1, site_count=1, algorithm=LIVE_BATCH_NORM, **run_settings):
+def start_cluster(
+    directory, model, *, worker_count=1, site_count=1, auditor_count=0, algorithm=LIVE_BATCH_NORM, **run_settings
+):
     """By default every round waits for all steps of all workers, so that results do not depend on timing."""
     defaults = {"quorum": worker_count, "min_local_steps": run_settings["local_steps"]}
     run = RunSettings(**(defaults | run_settings))
     options = {"worker_count": worker_count, "site_count": site_count, "algorithm": algorithm}
-    with LocalCluster.create(directory, run, **options) as cluster:
+    with LocalCluster.create(directory, run, auditor_count=auditor_count, **options) as cluster:
         save_module(cluster.config.initial_model_path, model)
         cluster.start()
         yield cluster

@@ -118,11 +118,11 @@ def replace_text(arrays, old, new):
     ],
 )
 def test_state_that_does_not_fit_is_refused(trained_worker, damage):
-    worker, (*_, (current, state)) = trained_worker
+    worker, (*_, (_, state)) = trained_worker
     arrays = dict(state.arrays)
     damage(arrays)
     with pytest.raises(ValueError, match="the carried state"):
-        worker._local_round.begin(current, CarriedState(arrays))
+        worker._local_round.import_state(CarriedState(arrays))
 
 
 @pytest.fixture(scope="module")

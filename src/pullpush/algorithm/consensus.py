@@ -174,9 +174,13 @@ class ConsensusState:
         self._reset_count += 1
 
     def export_state(self) -> dict[str, NDArray[Any]]:
-        """Call before `begin_round`. Returns copies, with the deviation and the residual only if those are used."""
+        """Call before `begin_round`. Has the deviation and the residual only if those are used.
+
+        The correction and the residual are not copied. They keep their values until `record_work`.
+        """
         has_offset = self._squared_deviation is not None and math.isfinite(self._squared_deviation)
-        state = {name: vector.copy() for name, vector in self._get_vectors(has_offset).items()}
+        vectors = self._get_vectors(has_offset).items()
+        state = {name: vector if name in ("correction", "residual") else vector.copy() for name, vector in vectors}
         state["reset_count"] = np.array(self._reset_count, np.int64)
         return state | ({"squared_deviation": np.array(self._squared_deviation)} if has_offset else {})
 

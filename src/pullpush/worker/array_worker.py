@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
+from pullpush.config import get_worker_name
 from pullpush.errors import ConfigError
 from pullpush.protocol.audit import ReplayClaim
-from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormReport
+from pullpush.protocol.batch_norm import BatchNormReport
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays
 from pullpush.protocol.membership import Membership
@@ -26,6 +27,8 @@ from pullpush.protocol.records import Commit
 from pullpush.protocol.training_metrics import MetricValues
 from pullpush.storage.model_file import save_model
 from pullpush.storage.model_state import Slicing
+from pullpush.worker.audit.link import AuditLink
+from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.chain_mark import ChainMark
 from pullpush.worker.committed_model import CommittedModel
 from pullpush.worker.connection import Connection
@@ -33,12 +36,13 @@ from pullpush.worker.correction_copies import CorrectionCopies
 from pullpush.worker.correction_files import CorrectionFiles
 from pullpush.worker.environment import (
     INITIAL_MODEL_VARIABLE,
+    REPLAY_DIRECTORY_VARIABLE,
     load_worker_config,
     resolve_worker_index,
     select_worker_state_directory,
 )
 from pullpush.worker.pauses import PauseTracker
-from pullpush.worker.round_arrays import Outcome, Round, RoundArrays
+from pullpush.worker.round_arrays import Outcome, Round, RoundArrays, create_round
 from pullpush.worker.round_timer import RoundTimer
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
@@ -70,7 +74,11 @@ class ArrayWorker:
     `tensors` holds the round's start after `begin_round`, and must hold the local model at `finish_round`. Its
     parameters are float32 views of `parameters`. After each local step, add `learning_rate * correction` to them.
     Assigning to one of these arrays, or to `tensors`, copies the values into the existing memory.
+    An audited run refuses it, unless `has_replay_claims`: only `Worker` knows all that a round depends on.
     """
+
+    audit: AuditLink | None = None
+    """Present in an audited run."""
 
     @record_wait("idle")
     def __init__(
@@ -80,6 +88,7 @@ class ArrayWorker:
         *,
         specs: Iterable[TensorSpec] | None = None,
         index: int | None = None,
+        has_replay_claims: bool = False,
     ) -> None:
         specs = tuple(specs or describe_arrays(tensors))
         if path := os.environ.get(INITIAL_MODEL_VARIABLE):
@@ -87,6 +96,13 @@ class ArrayWorker:
             raise SystemExit(0)
         record_start()
         self.config = load_worker_config(cluster_file)
+        if REPLAY_DIRECTORY_VARIABLE in os.environ or (
+            self.config.algorithm.rule == "audited" and not has_replay_claims
+        ):
+            raise ConfigError(
+                "an auditor cannot replay the rounds of an ArrayWorker, whose optimizer and data are the script's own; "
+                "use pullpush.Worker, or start the run without auditors"
+            )
         self.index = resolve_worker_index(self.config, index)
         self.milestones: dict[str, float] = {}
         """When the last round was `encoded`, `delivered`, `sealed`, `committed` and `verified`."""
@@ -156,7 +172,8 @@ class ArrayWorker:
             self._send_report(WorkerReport("verified", committed.commit.round))
         head = committed.commit
         if head.is_final:
-            self._correction_files.remove_files()
+            if self._correction_files:
+                self._correction_files.remove_files()
             record_final_model()
             return None
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
@@ -167,19 +184,12 @@ class ArrayWorker:
         self._local_steps = head.next_local_steps or self.config.run.local_steps
         if self._uploader.refusal == "wrong-steps":
             self._local_steps = max(self._local_steps, self._min_local_steps)
-        outer_momentum = self._slicing.outer_optimizer.compute_coefficients(
-            self.algorithm, head.schedule_round + 1, self.config.run.rounds
-        ).momentum
-        self._round = Round(
-            head.round + 1,
-            head.schedule_round,
-            head.model_hash,
-            self._local_steps,
-            outer_momentum,
+        self._round = create_round(
+            head,
+            self.arrays,
+            self.config.run.rounds,
+            local_steps=self._local_steps,
             min_local_steps=self.min_local_steps,
-            is_last=head.schedule_round + 1 >= self.config.run.rounds,
-            batch_norm=head.batch_norm or NO_BATCH_NORM_STATE,
-            spread=head.spread,
             gain_factor=float(self._consensus.gain_factor),
         )
         return self._round
@@ -240,7 +250,8 @@ class ArrayWorker:
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
             self._consensus.reset()
-            self._correction_files.remove_files()
+            if self._correction_files:
+                self._correction_files.remove_files()
             self._send_report(WorkerReport("diverged", current.number))
             return Outcome(False, refusal)
         if header and self._is_step_minimum_outdated(header):
@@ -255,7 +266,10 @@ class ArrayWorker:
         is_included = header is not None and announcement.sealed_nonce == header.nonce
         if is_included:
             self._check_schedule(announcement)
-        self._committed.advance_to(announcement.head, is_included)
+        if header and is_included and self.audit:
+            self._absorb_audited_round(header, announcement.head)
+        else:
+            self._committed.advance_to(announcement.head, is_included)
         self.milestones["sealed"] = self._committed.downloader.sealed_at
         self.milestones["committed"] = self._connection.opened_at
         self.milestones["verified"] = time.monotonic()
@@ -270,8 +284,9 @@ class ArrayWorker:
             if not self._is_plain_mean() and self._consensus.has_diverged(self.verified_commit.spread):
                 # The rule clipped the update, but its correction and offset would make the next rounds diverge too.
                 self._consensus.reset()
-                self._correction_files.load_correction(verified_round)
-            elif self.algorithm.drift_gain:
+                if self._correction_files:
+                    self._correction_files.load_correction(verified_round)
+            elif self._correction_files and self.algorithm.drift_gain:
                 self._correction_files.save_correction(current.number)
             return Outcome(True)
         self._send_report(WorkerReport("verified", verified_round, discarded_seconds=train_seconds))
@@ -295,26 +310,44 @@ class ArrayWorker:
         """The run's `[algorithm]` table, with the value of each "auto"."""
         self.seed = reply.manifest.seed
         self._slicing = slicing = Slicing(reply.manifest)
-        self.layout = slicing.layout
-        self.layout.check_specs(specs)
+        slicing.layout.check_specs(specs)
 
-        self._consensus = ConsensusState(self.algorithm, self.layout.block_tensors)
+        self._consensus = ConsensusState(self.algorithm, slicing.layout.block_tensors)
         self._set_gain_factor(reply.membership)
         self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus, mark)
         self._committed.load_head(reply, tensors)
+        self._set_arrays(RoundArrays(self._committed.state, self._consensus, self.algorithm))
 
-        self.parameters = self._consensus.local
-        self.start = self._consensus.start
-        self.correction = self._consensus.correction
-        directory = select_worker_state_directory(self.config) / "corrections"
+        directory, run_id = select_worker_state_directory(self.config), reply.manifest.run_id
+        self._correction_files: CorrectionFiles | None = None
+        if self.algorithm.rule == "audited":  # An auditor could not rebuild a correction that came from an 8-bit copy.
+            store = StateStore(directory / "states" / get_worker_name(self.index), run_id)
+            self.audit = AuditLink(self._thread, self._connection, store)
+            return
         copies = CorrectionCopies(self._thread, self._connection) if self.algorithm.drift_gain else None
-        self._correction_files = CorrectionFiles(directory, reply.manifest.run_id, self.index, self.correction, copies)
+        self._correction_files = CorrectionFiles(directory / "corrections", run_id, self.index, self.correction, copies)
         self._correction_files.restore_correction(self.verified_commit.round)
-        self.arrays = RoundArrays(self._committed.state, self._consensus, self.algorithm)
-        self.channel_values = self.arrays.channel_values
+
+    def _set_arrays(self, arrays: RoundArrays) -> None:
+        self.arrays = arrays
+        self.layout = arrays.layout
+        self.parameters, self.start, self.correction = arrays.parameters, arrays.start, arrays.correction
+        self.channel_values = arrays.channel_values
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
-        self.tensors = self.arrays.tensors
+        self.tensors = arrays.tensors
         self._vectors = ViewDict({name: getattr(self, name) for name in _VECTOR_NAMES})
+
+    def _absorb_audited_round(self, header: ContributionHeader, head: Commit) -> None:
+        """Advances to the commit that has sealed `header`, and not beyond it, since a replay absorbs that commit."""
+        assert self.audit is not None
+        if head.round > header.round:
+            commits = self._thread.run(self._connection.join_run(self.verified_commit.id)).commits
+            head = next((commit for commit in commits if commit.round == header.round), head)
+        self.arrays.scale_correction(head.correction_factor)
+        self._committed.advance_to(head, is_included=True)
+        # No audit checks the state that a calibration round produces, so a reset follows it.
+        if self.verified_commit.round == header.round and head.rebased_layers is None:
+            self.audit.absorbed_nonce = header.nonce
 
     def _is_plain_mean(self) -> bool:
         rule = self.algorithm.rule

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from pullpush.algorithm.consensus import ConsensusState
-from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.protocol.batch_norm import NO_BATCH_NORM_STATE, BatchNormState
+from pullpush.protocol.records import Commit
 from pullpush.storage.model_state import ModelState
 from pullpush.worker.views import ViewDict
 
@@ -74,17 +75,43 @@ class RoundArrays:
             self.consensus.gain_factor = np.float64(current.gain_factor)  # A Python float would round twice.
             self.consensus.begin_round(self.committed.parameters, current.spread)
 
-    def record_work(self, current: Round, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> None:
+    def order_rate_sums(self, learning_rate_sums: float | Mapping[str, float]) -> Floats:
         """Takes the learning rate summed over the steps, for all parameters or by name. A missing name gets 0."""
         specs = self.layout.get_specs("parameter")
         if isinstance(learning_rate_sums, Mapping):
-            sums = np.array([learning_rate_sums.get(spec.name, 0) for spec in specs], np.float32)
-        else:
-            sums = np.array([learning_rate_sums] * len(specs), np.float32)
-        self.consensus.record_work(sums, min(step_count / current.local_steps, 1))
+            return np.array([learning_rate_sums.get(spec.name, 0) for spec in specs], np.float32)
+        return np.array([learning_rate_sums] * len(specs), np.float32)
+
+    def record_work(self, current: Round, step_count: int, learning_rate_sums: float | Mapping[str, float]) -> None:
+        """Takes the argument of `order_rate_sums`."""
+        self.consensus.record_work(self.order_rate_sums(learning_rate_sums), min(step_count / current.local_steps, 1))
+
+    def scale_correction(self, factor: float) -> None:
+        """Applies the `correction_factor` of a commit that includes the upload, before its aggregate is absorbed."""
+        if factor != 1:
+            self.correction *= np.float32(factor)
 
     def encode_slice(self, index: int) -> Bytes:
         """Returns one slice of the upload, which is valid until the next round. Call it once for each slice."""
         if name := self.slicing.channel_names.get(index):
             return self.slicing.channels[name].compute_payload(self.channel_values[name], self.tensors)
         return self.consensus.encode_update(self.slicing.block_ranges[index], self._payloads[index])
+
+
+def create_round(
+    parent: Commit, arrays: RoundArrays, round_count: int, *, local_steps: int, min_local_steps: int, gain_factor: float
+) -> Round:
+    """Returns the round that follows `parent` in a run of `round_count` rounds."""
+    outer_optimizer = arrays.slicing.outer_optimizer
+    return Round(
+        parent.round + 1,
+        parent.schedule_round,
+        parent.model_hash,
+        local_steps,
+        outer_optimizer.compute_coefficients(arrays.algorithm, parent.schedule_round + 1, round_count).momentum,
+        min_local_steps=min_local_steps,
+        is_last=parent.schedule_round + 1 >= round_count,
+        batch_norm=parent.batch_norm or NO_BATCH_NORM_STATE,
+        spread=parent.spread,
+        gain_factor=gain_factor,
+    )

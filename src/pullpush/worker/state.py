@@ -2,20 +2,24 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple, Protocol, Self
 
+import numpy as np
 import safetensors
 import safetensors.numpy
 
 from pullpush.protocol.layout import Array
 from pullpush.storage.model_state import compute_model_hash
 
+_OFFSET_NAMES = "consensus.deviation", "consensus.residual", "consensus.squared_deviation"
+
 
 class StateHolder(Protocol):
     """A part of a worker whose behavior in a round depends on earlier rounds. Both calls are made between rounds."""
 
     def export_state(self) -> dict[str, Array]:
-        """Returns a copy of every value that a new instance needs in order to compute the next round bit for bit."""
+        """Returns all that a new instance needs to compute the next round bit for bit. No local step changes it."""
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`. Raises ValueError if a name, dtype or shape does not fit."""
@@ -43,7 +47,7 @@ class CarriedState:
 
     @classmethod
     def from_holders(cls, holders: Mapping[str, StateHolder]) -> Self:
-        """Copies the state of each holder."""
+        """Exports the state of each holder."""
         parts = {prefix: holder.export_state() for prefix, holder in holders.items()}
         return cls({f"{prefix}.{name}": array for prefix, part in parts.items() for name, array in part.items()})
 
@@ -63,7 +67,22 @@ class CarriedState:
 
     def to_bytes(self) -> bytes:
         """Returns a safetensors file, which unlike a pickle cannot run code in the process that reads it."""
-        return safetensors.numpy.save(dict(self.arrays))
+        return safetensors.numpy.save(self._get_contiguous_arrays())
+
+    def save_file(self, path: Path) -> None:
+        """Writes `to_bytes` without building it in memory. Raises OSError."""
+        try:
+            safetensors.numpy.save_file(self._get_contiguous_arrays(), path)
+        except safetensors.SafetensorError as error:
+            raise OSError(str(error)) from None
+
+    def copy(self) -> Self:
+        """Returns a state that shares no memory with the worker."""
+        return type(self)({name: array.copy() for name, array in self.arrays.items()})
+
+    def drop_offset(self) -> Self:
+        """Returns the state without the offset and the quantization residual, as after a missed round."""
+        return type(self)({name: array for name, array in self.arrays.items() if name not in _OFFSET_NAMES})
 
     def compute_hash(self) -> str:
         """Hashes the names, dtypes, shapes and values, as for a model."""
@@ -82,3 +101,7 @@ class CarriedState:
                 holder.import_state(parts[prefix])
             except (LookupError, RuntimeError, TypeError, ValueError) as error:
                 raise ValueError(f"the carried state's part {prefix!r} does not fit this worker: {error!r}") from error
+
+    def _get_contiguous_arrays(self) -> dict[str, Array]:
+        """safetensors writes an array's memory, whatever its strides."""
+        return {name: np.asarray(array, order="C") for name, array in self.arrays.items()}

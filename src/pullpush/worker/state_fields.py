@@ -11,11 +11,9 @@ _FLAGS = (None, False, True)
 
 
 def export_fields(parts: Mapping[str, object]) -> dict[str, Array]:
-    """Returns a copy of each field, named `part.field`. A flag or None is stored as its index in `_FLAGS`."""
+    """Returns a copy of each field, named `part.field`."""
     return {
-        f"{prefix}.{name}": np.array(_FLAGS.index(value), np.int8) if _is_flag(value) else np.array(value)
-        for prefix, part in parts.items()
-        for name, value in vars(part).items()
+        f"{prefix}.{name}": _export_value(value) for prefix, part in parts.items() for name, value in vars(part).items()
     }
 
 
@@ -37,7 +35,18 @@ def import_fields(
         for name, current in vars(part).items():
             array = state[f"{prefix}.{name}"]
             value: Any = array.copy() if isinstance(current, np.ndarray) else array.item()
-            setattr(part, name, _FLAGS[value % len(_FLAGS)] if _is_flag(current) else value)
+            if _is_flag(current):
+                value = _FLAGS[value % len(_FLAGS)]
+            elif isinstance(current, int | np.integer) and value.is_integer():
+                value = int(value)
+            setattr(part, name, value)
+
+
+def _export_value(value: Any) -> Array:
+    """Every number is float64, since `min(value, 1)` can put an integer into a field that is a float elsewhere."""
+    if _is_flag(value):
+        return np.array(_FLAGS.index(value), np.int8)
+    return np.array(value, None if isinstance(value, np.ndarray) else np.float64)
 
 
 def _is_flag(value: object) -> bool:

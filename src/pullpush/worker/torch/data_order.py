@@ -1,6 +1,6 @@
 """Decides which batch a worker takes next, and seeds its augmentation and its step. See journal/data-order.md."""
 
-from collections.abc import Generator, Mapping
+from collections.abc import Generator, Iterable, Mapping
 from dataclasses import asdict
 from typing import Any
 
@@ -20,12 +20,15 @@ class DataOrder:
 
     A worker that starts in round r continues as if it had taken every step of the earlier rounds. A worker that gets
     ahead of that position shifts its epoch numbers, so that it never uses the batches that follow a restart.
+    With `is_audited`, it refuses whatever a replay, which starts in any round, would read differently.
     """
 
-    def __init__(self, seeds: Seeds, run: RunSettings) -> None:
+    def __init__(self, seeds: Seeds, run: RunSettings, *, is_audited: bool = False) -> None:
+        self.is_audited = is_audited
+        self._has_failed = False
         self._seeds = seeds
         self._run = run
-        self._batches_per_step = 1
+        self.batches_per_step = 1
         self._round_number = 0
         self._past_step_count = 0
         """The steps of a worker that has taken every step of the rounds before this one."""
@@ -38,11 +41,13 @@ class DataOrder:
         if not isinstance(batches_per_step, int | np.integer) or batches_per_step < 1:
             raise ConfigError(f"batches_per_step = {batches_per_step!r}; expected a positive integer")
         previous = self._source
-        if previous and previous.loader is loader and batches_per_step == self._batches_per_step:
+        if previous and previous.loader is loader and batches_per_step == self.batches_per_step:
             return
         source = select_source(loader, self._seeds, int(batches_per_step), allow_repeats=allow_repeats)
+        if self.is_audited and (problem := self._find_replay_problem(source, allow_repeats)):
+            raise ConfigError(f"an auditor cannot replay this worker's rounds: {problem}")
         self.close()
-        self._source, self._batches_per_step = source, int(batches_per_step)
+        self._source, self.batches_per_step = source, int(batches_per_step)
         if previous and self._cursor:
             self._cursor.epoch, self._cursor.offset = self._source.locate_position(self._cursor.position)
 
@@ -52,13 +57,15 @@ class DataOrder:
         self._round_number = current.number
         self._past_step_count = current.schedule_round * self._run.local_steps + current.batch_norm.undone_step_count
         if self._cursor is None:
-            position = self._past_step_count * self._batches_per_step
+            position = self._past_step_count * self.batches_per_step
             self._cursor = Cursor(current.number, position, *self._source.locate_position(position))
 
     def begin_round(self, current: Round) -> None:
         """Call before a round's first batch, also if the round is repeated."""
         self.set_round(current)
         assert self._cursor is not None
+        if self.is_audited and self._source and not self._source.is_indexed:
+            self._close_epoch()  # A replay calls `create_batches` at the start of its round.
         position = self._cursor.position
         # This reaches the generators of the devices that are not seeded for each batch.
         torch.manual_seed(self._seeds.derive_seeds(Purpose.ROUND, current.number, position, 1)[0])
@@ -67,10 +74,15 @@ class DataOrder:
         """Returns the batch that follows `step_count` steps of the round, with the global generators seeded for it."""
         cursor = self._cursor
         assert self._source is not None and cursor is not None
+        if self.is_audited and self._has_failed:
+            raise ConfigError(
+                "the loop continued after its loader raised an exception, which an auditor's replay might not get; in "
+                "an audited run, let the script exit so that it is restarted, or handle the error inside the dataset"
+            )
         run = self._run
-        is_ahead = cursor.position >= (self._past_step_count + step_count + 1) * self._batches_per_step
+        is_ahead = cursor.position >= (self._past_step_count + step_count + 1) * self.batches_per_step
         if is_ahead and self._source.is_indexed and not cursor.epoch_shift:
-            cursor.epoch_shift = (run.rounds + self._round_number) * run.local_steps * self._batches_per_step
+            cursor.epoch_shift = (run.rounds + self._round_number) * run.local_steps * self.batches_per_step
             self._close_epoch()
         if self._batches is None:
             self._batches = self._generate_batches(self._source, cursor)
@@ -79,6 +91,7 @@ class DataOrder:
         except BaseException:
             # A script that catches the exception and calls `iterate` again continues after the failed batch.
             self._close_epoch()
+            self._has_failed = True
             cursor.position += 1
             cursor.offset += 1
             if not self._source.is_indexed:
@@ -105,6 +118,26 @@ class DataOrder:
         """Adopts a result of `export_state`."""
         self._close_epoch()
         self._cursor = Cursor(**{name: int(value) for name, value in state.items()})
+
+    def reset(self) -> None:
+        """Makes the next round start where a restarted worker's would."""
+        self._close_epoch()
+        self._cursor = None
+
+    def _find_replay_problem(self, source: BatchSource, allow_repeats: bool) -> str | None:
+        if allow_repeats:
+            return "with allow_repeats=True, a round's batches do not follow from its number"
+        if not source.is_indexed and isinstance(source.loader, Iterable):
+            return (
+                "a replay would have to read the stream from the start of its epoch; pass a map-style DataLoader, or "
+                "a function create_batches(start_step)"
+            )
+        if self._cursor:
+            return (
+                "the loop changed its loader or batches_per_step, but a replay starts with the first; pass one "
+                "function create_batches(start_step) that chooses the data from start_step"
+            )
+        return None
 
     def _close_epoch(self) -> None:
         if self._batches:

@@ -8,12 +8,17 @@ import numpy as np
 import torch
 
 from pullpush.algorithm.kernels import Bytes
+from pullpush.errors import ConfigError
+from pullpush.protocol.audit import ReplayEnvironment
 from pullpush.protocol.batch_norm import BatchNormReport
 from pullpush.worker.round_arrays import Outcome, Round
 from pullpush.worker.state import CarriedState, StateHolder
+from pullpush.worker.torch.batch_norm_calls import is_batch_norm
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.data_order import DataOrder
+from pullpush.worker.torch.determinism import describe_environment, enable_determinism
 from pullpush.worker.torch.divergence import DivergenceMonitor
+from pullpush.worker.torch.initial_state import InitialState
 from pullpush.worker.torch.model_checks import check_ownership
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
@@ -66,6 +71,15 @@ class LocalRound:
         self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback)
         self._has_unreviewed_batch = False
         self._is_paused = False
+        self._initial_state = InitialState(self._get_state_holders(), self._rollback, self._divergence.scalers, data)
+        self._stepped_batch_count = 0
+        """`batch_count` at the last batch with a step."""
+        self._modes: dict[str, object] = {}
+
+    @property
+    def batches_per_step(self) -> int:
+        """The batches that the loop says it accumulates."""
+        return self._data.batches_per_step
 
     @property
     def step_count(self) -> int:
@@ -89,33 +103,58 @@ class LocalRound:
         self._schedule.close()
         self._batch_norm.close()
 
-    def export_state(self, current: Round) -> CarriedState:
-        """Call before `begin`. Returns a copy of the state from which round `current` starts; in full on rank 0."""
+    def export_state(self, current: Round, *, copy: bool = True) -> CarriedState:
+        """Call before `begin`. Returns the state from which round `current` starts; in full on rank 0.
+
+        Without `copy`, it is valid until the round's upload is encoded.
+        """
         self._data.set_round(current)
         holders = self._get_state_holders()
-        return CarriedState.from_holders(holders if self._ranks.is_first else {"data": holders["data"]})
+        state = CarriedState.from_holders(holders if self._ranks.is_first else {"data": holders["data"]})
+        return state.copy() if copy else state
 
-    def begin(self, current: Round | None, state: CarriedState | None = None) -> None:
-        """Prepares round `current` from the committed model, and from `state` or else the previous round's state.
+    def import_state(self, state: CarriedState) -> None:
+        """Call before `begin`. Raises ValueError if `state` does not fit, after which only `reset_state` helps."""
+        if not self.has_begun:
+            self._initial_state.save()
+        state.load_into(self._get_state_holders())
+
+    def reset_state(self, description: str | None = None) -> str:
+        """Call before `begin`. Returns to the state that any process can build: see `InitialState.restore`."""
+        return self._initial_state.restore(description)
+
+    def list_group_keys(self) -> list[str]:
+        """See `OptimizerRollback`."""
+        return self._rollback.list_group_keys()
+
+    def describe_environment(self) -> ReplayEnvironment:
+        """Returns what a replay must have in common with this worker."""
+        return describe_environment(self._transfer.model) | {"rank count": str(self._ranks.count)}
+
+    def begin(self, current: Round | None) -> None:
+        """Prepares round `current` from the committed model and the carried state.
 
         If `current` is None, the run has ended, and the module gets the committed model.
         """
-        if state:
-            state.load_into(self._get_state_holders())
+        if self._data.is_audited:
+            enable_determinism()
+            self._transfer.model.zero_grad()  # A round that ended without a step has left its gradients.
         self._ranks.share_state(self._batch_norm)
         is_first_round = not self.has_begun
         self._transfer.begin_round(current, finds_averages=is_first_round)
         self._steps.phase = "training" if current else "ended"
         self.round = current
-        self.batch_count = 0
+        self.batch_count = self._stepped_batch_count = 0
         self._has_unreviewed_batch = False
         self._rollback.discard_round_start()
         if current is None:
+            self._schedule.ignore_calls(True)
             self._transfer.load_start()
             self._data.close()
             self._batch_norm.close()
             return
         self._data.begin_round(current)
+        self._modes = self._describe_modes()
         self._load_start()
         self._transfer.averages.begin_round()
         self._prepare_round(current)
@@ -155,6 +194,8 @@ class LocalRound:
         check_ownership(self._transfer.model, self._optimizer)
         self._steps.write_back_detector.check_weights()
         report, clipped_step_count = self._batch_norm.finish_round(self.step_count)
+        if report and self._data.is_audited:
+            self._check_modes()
         self._transfer.store_local_model()
         if on_stored:
             on_stored()
@@ -182,6 +223,23 @@ class LocalRound:
             self._divergence.reset()
             self._batch_norm.reset()
 
+    def _describe_modes(self) -> dict[str, object]:
+        model = self._transfer.model
+        return {
+            "the optimizer's parameter groups": len(self._optimizer.param_groups),
+            "a BatchNorm layer's training mode": [layer.training for layer in model.modules() if is_batch_norm(layer)],
+            "a parameter's requires_grad": [parameter.requires_grad for parameter in model.parameters()],
+        }
+
+    def _check_modes(self) -> None:
+        """BatchNorm's statistics depend on these at a round's start, when a replay's loop has not run yet."""
+        for name, value in self._describe_modes().items():
+            if value != self._modes[name]:
+                raise ConfigError(
+                    f"the loop changed {name}, so an auditor could not replay the later rounds of this BatchNorm "
+                    "model; make the change before the loop or in on_round_start, or pass unfreeze= to Worker"
+                )
+
     def _get_state_holders(self) -> dict[str, StateHolder]:
         return {
             "consensus": self._arrays.consensus,
@@ -196,14 +254,19 @@ class LocalRound:
         """Returns whether the round needs another batch, and then sets the learning rate for it."""
         self._schedule.check_rates()
         self._transfer.averages.record_batch()
-        has_stepped = self._steps.has_stepped
+        if has_stepped := self._steps.has_stepped:
+            self._stepped_batch_count = self.batch_count
         if has_stepped and self._has_used_wrong_rate(current):
             self._undo_steps()
             self._prepare_round(current)
             return True
         divergence = self._divergence
         must_undo = self._batch_norm.review_batch(self.step_count, has_stepped)
-        may_end = must_undo or has_stepped or divergence.record_skipped_batch(self.step_count)
+        # A round that ended within an accumulation would shift the loop's counter against that of a replay.
+        is_aligned = (
+            not self._data.is_audited or (self.batch_count - self._stepped_batch_count) % self.batches_per_step == 0
+        )
+        may_end = must_undo or has_stepped or (is_aligned and divergence.record_skipped_batch(self.step_count))
         # After an overflow the loop skips every step. The servers refuse this update, which resets the worker.
         step_count = current.local_steps if divergence.has_overflowed else self.step_count
         is_over = may_end and self._batch_norm.is_round_over(current, step_count, is_round_over)

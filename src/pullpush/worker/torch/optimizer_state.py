@@ -32,6 +32,10 @@ class OptimizerRollback:
         """The entries of the parameter groups that steps change. Prodigy keeps a part of its state there."""
         self._previous_groups: list[dict[str, Any]] = []
 
+    def list_group_keys(self) -> list[str]:
+        """Returns the entries of the parameter groups that belong to the state."""
+        return sorted(self._group_keys - _SCHEDULED_KEYS)
+
     def begin_step(self) -> None:
         """Call before `optimizer.step`."""
         self._previous_groups = [dict(group) for group in self._optimizer.param_groups]
@@ -63,7 +67,7 @@ class OptimizerRollback:
     def export_state(self) -> dict[str, Array]:
         """Names the parameters as the model does, since the loop may add a group later in another process."""
         names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
-        keys = sorted(self._group_keys - _SCHEDULED_KEYS)
+        keys = self.list_group_keys()
         parts = [
             (
                 dict(

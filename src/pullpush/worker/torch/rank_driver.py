@@ -7,7 +7,7 @@ from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.round_driver import RoundDriver
 
-_REPEATED_METHODS = {"apply_outcome", "begin", "export_state", "finish", "reset_state"}
+_REPEATED_METHODS = {"apply_outcome", "begin", "export_state", "finish", "import_state", "reset_state"}
 
 
 class _AnnouncingRound:

@@ -30,10 +30,7 @@ class RoundDriver:
 
     def begin_round(self) -> None:
         """Waits for the open round, or for the end of the run, and prepares the model."""
-        current = self._array_worker.wait_for_round()
-        if current and self._hooks.on_start:
-            self._hooks.on_start(current, self._local_round.export_state(current))
-        self._local_round.begin(current)
+        self._begin_steps(self._array_worker.wait_for_round())
 
     def is_round_over(self, step_count: int) -> bool:
         """Returns whether the round ends after `step_count` steps."""
@@ -45,6 +42,11 @@ class RoundDriver:
 
     def close(self) -> None:
         """Ends any background work."""
+
+    def _begin_steps(self, current: Round | None) -> None:
+        if current and self._hooks.on_start:
+            self._hooks.on_start(current, self._local_round.export_state(current))
+        self._local_round.begin(current)
 
     def _finish_steps(self) -> LocalWork:
         return self._local_round.finish(partial(self._hooks.on_end, self._array_worker) if self._hooks.on_end else None)

@@ -185,7 +185,10 @@ class Schedule:
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`."""
-        self._unit = _UNITS[int(state["unit"])]
+        unit = _UNITS[int(state["unit"])]
+        if unit != self._unit and not self._is_inferred:
+            raise ValueError(f"the scheduler's unit is {self._unit!r}, not {unit!r}")
+        self._unit = unit
 
     def check_rates(self) -> None:
         """Call after the script's code has run. Raises ConfigError if it changed a rate, a momentum or a decay."""

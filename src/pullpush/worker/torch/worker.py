@@ -1,6 +1,7 @@
 """The worker API for a PyTorch training loop."""
 
 import contextlib
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Any, Self
@@ -12,9 +13,12 @@ from torch.optim import Optimizer
 from pullpush.errors import ConfigError
 from pullpush.worker.alone import AloneWorker, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.audit.offline_worker import OfflineWorker
+from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.accelerate import unwrap_loader, unwrap_optimizer
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.audited_driver import AuditedDriver
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.batch_sources import Batch, Loader
 from pullpush.worker.torch.class_names import find_class_labels
@@ -26,6 +30,8 @@ from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.moving_averages import Average, MovingAverages
 from pullpush.worker.torch.optimizer_group import combine_optimizers, list_members
 from pullpush.worker.torch.rank_driver import RankDriver
+from pullpush.worker.torch.recording_driver import RecordingDriver
+from pullpush.worker.torch.replay_driver import ReplayDriver
 from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
 from pullpush.worker.torch.run_length import RunLength, SchedulerUnit
 from pullpush.worker.torch.schedule_checks import Scheduler, check_other_schedulers
@@ -36,6 +42,12 @@ from pullpush.worker.torch.unfreezing import Unfreezing
 from pullpush.worker.torch.weight_copies import check_optimizer
 from pullpush.worker.unconnected_arrays import create_arrays
 from pullpush.worker_status import record_config_errors, record_error, record_loop
+
+
+def _create_driver(array_worker: ArrayWorker, local_round: LocalRound, hooks: RoundHooks) -> RoundDriver:
+    if isinstance(array_worker, OfflineWorker):
+        return (ReplayDriver if array_worker.setup.manifest else RecordingDriver)(array_worker, local_round, hooks)
+    return (AuditedDriver if array_worker.audit else RoundDriver)(array_worker, local_round, hooks)
 
 
 class Worker:
@@ -103,10 +115,13 @@ class Worker:
 
         def join_run() -> tuple[Any, ...]:
             """The launcher's first run of the script exits here, so all checks come first."""
-            if index is None and is_alone(cluster_file):
-                self.array_worker: ArrayWorker = AloneWorker(convert_to_arrays(tensors), specs)
+            values = convert_to_arrays(tensors)
+            if self.is_replay:
+                self.array_worker: ArrayWorker = OfflineWorker(values, self.config, specs, index)
+            elif index is None and is_alone(cluster_file):
+                self.array_worker = AloneWorker(values, specs)
             else:
-                self.array_worker = ArrayWorker(convert_to_arrays(tensors), cluster_file, specs=specs, index=index)
+                self.array_worker = ArrayWorker(values, cluster_file, specs=specs, index=index, has_replay_claims=True)
             joined = self.array_worker
             return joined.index, joined.arrays.slicing.manifest, joined.algorithm, joined.verified_commit.round
 
@@ -118,15 +133,21 @@ class Worker:
         arrays = self.array_worker.arrays if ranks.is_first else create_arrays(manifest, algorithm)
         self._class_labels = None if class_names is None else list(enumerate(map(str, class_names)))
         self._initial_samples = sample_parameters(model) if joined_round == 0 else None
-        self._data = DataOrder(Seeds(manifest.seed, self.index, ranks.rank, ranks.count), self.config.run)
+        seeds = Seeds(manifest.seed, self.index, ranks.rank, ranks.count)
+        self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
         transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
         self._local_round = LocalRound(transfer, optimizer, self.index, schedule, batch_norm, self._data)
         hooks = RoundHooks(on_round_start, on_round_end)
         self._driver = RankDriver(
-            ranks, self._local_round, lambda driven: RoundDriver(self.array_worker, driven, hooks)
+            ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks)
         )
+
+    @property
+    def is_replay(self) -> bool:
+        """Whether an auditor runs this script. It should then skip its logging, validation and checkpoints."""
+        return REPLAY_DIRECTORY_VARIABLE in os.environ
 
     @property
     def round(self) -> Round | None:

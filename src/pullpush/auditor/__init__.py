@@ -1,0 +1,1 @@
+"""The trusted process that replays workers' rounds. docs/audits.md explains the protocol."""

@@ -1,0 +1,174 @@
+"""Carries out one audit, and decides whose fault a failure is. Read `Replayer._judge_job` first."""
+
+import asyncio
+import contextlib
+import tempfile
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from pullpush.auditor.fork_server import ForkServer
+from pullpush.auditor.model_cache import ModelCache
+from pullpush.auditor.replay_process import ReplayError, ReplayProcess, start_replay
+from pullpush.auditor.self_test import ScriptProfile
+from pullpush.auditor.state_inbox import StateInbox
+from pullpush.concurrency import TRANSIENT_ERRORS
+from pullpush.config import Config
+from pullpush.errors import UnavailableError
+from pullpush.protocol.audit import AuditReport, compute_environment_hash
+from pullpush.protocol.audit_task import AuditTask
+from pullpush.worker.audit.replay_files import ReplayedRound, ReplayInputs, ReplayJob, ReplayResult, ReplaySetup
+
+_BASE_TIMEOUT_SECONDS = 30.0
+_TIMEOUT_FACTOR = 10
+"""Relative to the self-test's durations. A later round can train more layers, and replays share the machine."""
+_PROMPT_SECONDS = 3.0
+_PROMPT_BYTES_PER_SECOND = 50e6
+"""An audit whose state takes longer than these two allow stops keeping further audits from the auditor."""
+_MAX_DETAIL_LENGTH = 600
+
+
+@dataclass
+class Audit:
+    """A running audit."""
+
+    task: AuditTask
+    is_stalled: bool = False
+    """Whether it only waits for its state, or for the leader to take its report."""
+    replay_seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class Replayer:
+    """Scripts start, and inputs arrive, while other audits hold the `slots` for their replays."""
+
+    config: Config
+    fork_server: ForkServer
+    profile: ScriptProfile
+    cache: ModelCache
+    inbox: StateInbox
+    slots: asyncio.Semaphore
+    sketch_seed: int
+    directory: Path
+
+    async def run_audit(self, audit: Audit) -> AuditReport:
+        """Returns the report. `lost` is for the faults of this auditor and of the servers."""
+        audit_id = audit.task.audit_id
+        try:
+            with tempfile.TemporaryDirectory(dir=self.directory, ignore_cleanup_errors=True) as directory:
+                result = await self._judge_task(audit, ReplayInputs(Path(directory)))
+        except (OSError, *TRANSIENT_ERRORS) as error:
+            return AuditReport(audit_id=audit_id, outcome="lost", detail=_shorten_text(str(error)))
+        return AuditReport(
+            audit_id=audit_id,
+            outcome=result.outcome,
+            mismatched_round=result.mismatched_round,
+            correction_sketches=result.correction_sketches,
+            detail=_shorten_text(result.detail),
+            replay_seconds=audit.replay_seconds,
+        )
+
+    async def _judge_task(self, audit: Audit, inputs: ReplayInputs) -> ReplayResult:
+        task = audit.task
+        claims = [contribution.header.replay for contribution in task.contributions]
+        own_hash = compute_environment_hash(self.profile.environment)
+        if any(claim is None or claim.environment_hash != own_hash for claim in claims):
+            return ReplayResult(outcome="missing_state", detail="the worker claims another environment")
+        assert claims[0] is not None
+        first_round = task.contributions[0].header.round
+        async with contextlib.AsyncExitStack() as early_start:
+            with self.inbox.expect_state(task.audit_id, first_round, task.host, inputs.state_path) as delivery:
+                process: ReplayProcess | None = await early_start.enter_async_context(
+                    self._start_replay(task, inputs, claims[0].worker_count)
+                )
+                rounds = [await self.cache.write_inputs(contribution, inputs) for contribution in task.contributions]
+                if not claims[0].is_reset:
+                    prompt_seconds = _PROMPT_SECONDS + self.profile.state_size / _PROMPT_BYTES_PER_SECOND
+                    if not await self.inbox.wait_briefly(delivery, prompt_seconds):
+                        await early_start.aclose()
+                        process, audit.is_stalled = None, True
+                    if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
+                        return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
+                    audit.is_stalled = False
+            for chain in _split_at_resets(rounds):
+                job = self.profile.create_job(chain, self.sketch_seed)
+                result = await self._judge_job(audit, inputs, job, process)
+                if result.outcome != "match":
+                    break
+                process = None
+        return result
+
+    async def _judge_job(
+        self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
+    ) -> ReplayResult:
+        """Raises UnavailableError unless the outcome is certainly the worker's doing.
+
+        A mismatch must come out the same twice. A failure must happen twice, and not without the worker's input.
+        """
+        results: list[ReplayResult] = []
+        errors: list[ReplayError] = []
+        while len(errors) < 2:
+            try:
+                result = await self._run_job(audit, inputs, job, process)
+            except ReplayError as error:
+                errors.append(error)
+            else:
+                if result.outcome != "mismatch" or result in results:
+                    return result
+                if results:
+                    raise UnavailableError(f"two replays disagree, so the script is not deterministic: {result.detail}")
+                results.append(result)
+            process = None
+        try:
+            await self._run_job(audit, inputs, replace(job, rounds=job.rounds[:1], is_control=True), None)
+        except ReplayError as error:
+            raise UnavailableError(f"without the worker's state too, {error}") from None
+        return ReplayResult(outcome="missing_state", detail=f"twice with the worker's state, {errors[-1]}")
+
+    async def _run_job(
+        self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
+    ) -> ReplayResult:
+        async with contextlib.AsyncExitStack() as stack:
+            worker_count = 0 if job.is_control else job.rounds[0].claim.worker_count
+            process = process or await stack.enter_async_context(self._start_replay(audit.task, inputs, worker_count))
+            await process.wait_until_ready(_BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.start_seconds)
+            async with self.slots:
+                started_at = time.monotonic()
+                process.send_job(job)
+                timeout_seconds = _BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.round_seconds * len(job.rounds)
+                try:
+                    return await process.wait_for_result(ReplayResult, timeout_seconds)
+                finally:
+                    audit.replay_seconds += time.monotonic() - started_at
+
+    def _start_replay(
+        self, task: AuditTask, inputs: ReplayInputs, worker_count: int
+    ) -> contextlib.AbstractAsyncContextManager[ReplayProcess]:
+        """A worker that started before others were added has a smaller WORLD_SIZE. No other value is honest."""
+        setup = ReplaySetup(input_directory=str(inputs.directory), manifest=self.cache.slicing.manifest)
+        fleet_size = task.worker_count or self.config.worker_count
+        worker_count = worker_count if task.worker < worker_count <= fleet_size else fleet_size
+        return start_replay(self.fork_server, self.config, setup, task.worker, worker_count)
+
+
+def _split_at_resets(rounds: Sequence[ReplayedRound]) -> list[tuple[ReplayedRound, ...]]:
+    """A reset can be a restart, so it gets a fresh process. Raises UnavailableError if the task has a gap."""
+    chains: list[tuple[ReplayedRound, ...]] = [(rounds[0],)]
+    for replayed in rounds[1:]:
+        if replayed.claim.is_reset:
+            chains.append((replayed,))
+        elif chains[-1][-1].contribution.next_round == replayed.commit.round:
+            chains[-1] += (replayed,)
+        else:
+            raise UnavailableError(f"the task lacks the contribution that precedes round {replayed.commit.round}")
+    return chains
+
+
+def _shorten_text(text: str) -> str:
+    """Keeps both ends, since a traceback ends with its cause. A worker can influence the text."""
+    text = "".join(character if character.isprintable() else " " for character in text)
+    half = _MAX_DETAIL_LENGTH // 2
+    return text if len(text) <= _MAX_DETAIL_LENGTH else f"{text[:half]} ... {text[-half:]}"

@@ -1,0 +1,114 @@
+"""Receives the states of running audits, and decides when a worker has had the time to send one."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from pullpush.concurrency import Signal
+from pullpush.errors import RefusedError, UnavailableError
+from pullpush.transport.service import Call
+
+STATE_TIMEOUT_SECONDS = 30.0
+"""Long enough for a launcher to restart a worker, which then serves its stored states."""
+_MIN_BYTES_PER_SECOND = 5e6
+_MAX_POLL_SECONDS = 2.0
+_WRITE_SIZE = 2**22
+
+
+@dataclass
+class Delivery:
+    """One expected state."""
+
+    host: str
+    path: Path
+    is_done: bool = False
+    problem: str | None = None
+    """Why the worker's answer is no state."""
+    error: OSError | None = None
+    """A failure of this machine's disk."""
+    uploads: list[asyncio.Task[object]] = field(default_factory=list)
+
+
+class StateInbox:
+    """Time counts only while the leader answers, since a worker hears of a request from the leader."""
+
+    def __init__(self, max_state_size: int) -> None:
+        self.max_state_size = max_state_size
+        self._deliveries: dict[tuple[str, ...], Delivery] = {}
+        self._contact_seconds = 0.0
+        self._polled_at = time.monotonic()
+        self._changed = Signal()
+
+    def record_leader_contact(self) -> None:
+        """Call after each poll that the leader has answered."""
+        now = time.monotonic()
+        self._contact_seconds += min(now - self._polled_at, _MAX_POLL_SECONDS)
+        self._polled_at = now
+        self._changed.notify()
+
+    @contextlib.contextmanager
+    def expect_state(self, audit_id: int, round_number: int, host: str, path: Path) -> Iterator[Delivery]:
+        """Accepts one state from `host` during the block."""
+        key = str(audit_id), str(round_number)
+        self._deliveries[key] = delivery = Delivery(host, path)
+        try:
+            yield delivery
+        finally:
+            del self._deliveries[key]
+            for upload in delivery.uploads:
+                upload.cancel()
+
+    async def wait_briefly(self, delivery: Delivery, timeout_seconds: float) -> bool:
+        """Returns whether the worker has answered within `timeout_seconds`."""
+        return await self._changed.wait_until(lambda: delivery.is_done, timeout_seconds)
+
+    async def wait_for_state(self, delivery: Delivery, expected_size: int) -> str | None:
+        """Returns why the state is missing, or None. Raises UnavailableError if this machine cannot store it.
+
+        The leader counts a missing state only after a retry at an auditor that other workers have reached meanwhile.
+        """
+        timeout_seconds = STATE_TIMEOUT_SECONDS + expected_size / _MIN_BYTES_PER_SECOND
+        deadline = self._contact_seconds + timeout_seconds
+        await self._changed.wait_until(lambda: delivery.is_done or self._contact_seconds >= deadline)
+        if delivery.error:
+            raise UnavailableError(f"the state cannot be stored: {delivery.error}")
+        return delivery.problem if delivery.is_done else f"the worker sent no state in {timeout_seconds:.0f} s"
+
+    async def receive_state(self, call: Call, host: str) -> bool:
+        """Handles STORE_STATE. A restarted worker's upload replaces its predecessor's."""
+        delivery = self._deliveries.get(tuple(call.arguments))
+        if delivery is None or delivery.host != host:
+            raise RefusedError("unknown-audit", "this auditor expects no such state from this host")
+        if delivery.is_done:
+            return True
+        for upload in delivery.uploads:
+            upload.cancel()
+        delivery.uploads = [task] if (task := asyncio.current_task()) else []
+        size = call.request.content_length or 0
+        if size == 0:
+            delivery.problem = "the worker no longer has the state"
+        elif size > self.max_state_size:
+            delivery.problem = f"the state has {size} bytes; the limit is {self.max_state_size}"
+        else:
+            delivery.error = await _store_body(call, delivery.path, size)
+        delivery.is_done, delivery.uploads = True, []
+        self._changed.notify()
+        return True
+
+
+async def _store_body(call: Call, path: Path, size: int) -> OSError | None:
+    """Returns an error of the disk, and raises one of the connection, which is the worker's to repair."""
+    for offset in range(0, size, _WRITE_SIZE):
+        try:
+            piece = await call.request.content.readexactly(min(_WRITE_SIZE, size - offset))
+        except asyncio.IncompleteReadError:
+            raise RefusedError("truncated", "the body ended before its declared length") from None
+        try:
+            with path.open("ab" if offset else "wb") as file:
+                file.write(piece)
+        except OSError as error:
+            return error
+    return None

@@ -1,0 +1,75 @@
+"""What a worker of an audited run exchanges with the leader and the auditors."""
+
+import asyncio
+import itertools
+import logging
+import time
+from concurrent.futures import Future
+
+from pullpush.concurrency import LoopThread
+from pullpush.errors import ConfigError
+from pullpush.protocol.audit import AuditOrder, ReplayEnvironment
+from pullpush.worker.audit.state_sender import serve_state_requests
+from pullpush.worker.audit.state_store import StateStore
+from pullpush.worker.connection import Connection
+from pullpush.worker.state import CarriedState
+from pullpush.worker_status import record_wait
+
+_JOIN_INTERVAL_SECONDS = 0.5
+_WARNING_JOIN_COUNT = 120
+
+_logger = logging.getLogger(__name__)
+
+
+def describe_difference(own: ReplayEnvironment, other: ReplayEnvironment) -> list[str]:
+    """Returns one text for each entry that differs."""
+    names = sorted(name for name in own.keys() | other.keys() if own.get(name) != other.get(name))
+    return [f"{name} is {own.get(name)!r}, but the auditor's is {other.get(name)!r}" for name in names]
+
+
+class AuditLink:
+    """The training thread calls the methods. States are hashed, stored and sent on other threads."""
+
+    def __init__(self, thread: LoopThread, connection: Connection, store: StateStore) -> None:
+        self.store = store
+        self.absorbed_nonce: str | None = None
+        """The nonce of the last round's contribution, if that was sealed and the worker has absorbed its aggregate."""
+        self._thread = thread
+        self._connection = connection
+        thread.submit(serve_state_requests(connection, store))
+
+    @property
+    def order(self) -> AuditOrder:
+        """The leader's newest order."""
+        announcement = self._connection.announcement
+        return (announcement and announcement.audit) or AuditOrder()
+
+    @property
+    def sealed_nonce(self) -> str | None:
+        """The nonce of this index's newest sealed contribution, from which the next one's state must follow."""
+        return self._connection.announcement.sealed_nonce if self._connection.announcement else None
+
+    @record_wait("training")
+    def check_environment(self, environment: ReplayEnvironment) -> None:
+        """Raises ConfigError if the worker's auditors have other environments. Before round 1, waits for one."""
+        connection = self._connection
+        for join_count in itertools.count(1):
+            reply = self._thread.run(connection.join_run())
+            auditors = reply.membership.apply_to(connection.transport.config).document.auditors
+            names = [auditor.name for auditor in auditors if auditor.site in (None, connection.site)]
+            if reply.auditor_environments or reply.commits[-1].round > 0 or not names:
+                break
+            if join_count % _WARNING_JOIN_COUNT == 0:
+                _logger.warning("worker %d is waiting for the self-test of %s", connection.index, " or ".join(names))
+            time.sleep(_JOIN_INTERVAL_SECONDS)
+        differences = [describe_difference(environment, other) for other in reply.auditor_environments]
+        if closest := min(differences, key=len, default=None):
+            raise ConfigError(
+                f"no auditor can repeat the rounds of worker {connection.index} bit for bit: {'; '.join(closest)}. "
+                "Give the workers and their auditors the same machine type, packages and OMP_NUM_THREADS"
+            )
+
+    def start_saving(self, state: CarriedState, round_number: int, previous_nonce: str) -> Future[str]:
+        """Returns the future of the state's hash. The state is stored by then."""
+        arguments = state, round_number, previous_nonce, self.order.retained_rounds
+        return self._thread.submit(asyncio.to_thread(self.store.save_state, *arguments))

@@ -1,0 +1,97 @@
+"""The starting states that a worker keeps on its local disk, for auditors and for its own next round."""
+
+import contextlib
+import logging
+import shutil
+from collections.abc import Container
+from pathlib import Path
+from typing import NamedTuple
+
+from pullpush.algorithm.audit.picks import RETAINED_STATE_COUNT
+from pullpush.worker.state import CarriedState
+
+_logger = logging.getLogger(__name__)
+
+
+class StoredState(NamedTuple):
+    """A file named `<round>-<previous_nonce>-<state_hash>.safetensors`."""
+
+    round: int
+    previous_nonce: str
+    """The nonce of the sealed contribution that produced the state."""
+    state_hash: str
+    path: Path
+
+
+class StateStore:
+    """No method raises OSError: without its files a worker still trains, but it resets and misses its audits.
+
+    The files are not synced. They survive a killed process, and a state that a power loss damages is a missing one.
+    """
+
+    def __init__(self, worker_directory: Path, run_id: str) -> None:
+        self._directory = worker_directory / run_id
+        self._temporary_path = self._directory / "incomplete"
+        self._restart_path = self._directory / "restarted-after"
+        self._has_warned = False
+        for other in worker_directory.glob("*"):
+            if other != self._directory:
+                shutil.rmtree(other, ignore_errors=True)
+
+    def list_states(self) -> list[StoredState]:
+        """Returns the stored states, oldest first."""
+        names = ((path.stem.split("-"), path) for path in self._directory.glob("[0-9]*-*-*.safetensors"))
+        return sorted(StoredState(int(fields[0]), fields[1], fields[2], path) for fields, path in names)
+
+    def save_state(
+        self, state: CarriedState, round_number: int, previous_nonce: str, retained_rounds: Container[int]
+    ) -> str:
+        """Stores the state from which `round_number` starts, and returns its hash. Deletes those that no audit needs.
+
+        An earlier round that followed `previous_nonce` too was not sealed, so it is no contribution.
+        """
+        state_hash = state.compute_hash()
+        path = self._directory / f"{round_number}-{previous_nonce}-{state_hash}.safetensors"
+        try:
+            others = [stored for stored in self.list_states() if stored.path != path]
+            sealed = [
+                other for other in others if other.round < round_number and other.previous_nonce != previous_nonce
+            ]
+            for other in others:
+                if other not in sealed[1 - RETAINED_STATE_COUNT :] and (
+                    other.round not in retained_rounds or other not in sealed
+                ):
+                    other.path.unlink(missing_ok=True)
+            self._directory.mkdir(parents=True, exist_ok=True)
+            state.save_file(self._temporary_path)
+            self._temporary_path.replace(path)
+        except OSError as error:
+            if not self._has_warned:
+                self._has_warned = True
+                _logger.warning("cannot store a state in %s, so this worker will fail audits: %s", path.parent, error)
+        return state_hash
+
+    def load_successor(self, previous_nonce: str, round_number: int) -> CarriedState | None:
+        """Returns the state with which `round_number` follows the contribution `previous_nonce`, if it is intact."""
+        for stored in self.list_states():
+            if stored.previous_nonce == previous_nonce and stored.round <= round_number:
+                with contextlib.suppress(OSError, ValueError):
+                    state = CarriedState.from_bytes(stored.path.read_bytes())
+                    if state.compute_hash() == stored.state_hash:
+                        return state if stored.round == round_number else state.drop_offset()
+        return None
+
+    def register_restart(self, previous_nonce: str) -> bool:
+        """Returns whether this is the first restart after that contribution.
+
+        A state names the next batch, so one on which the script crashes would end every restart.
+        """
+        with contextlib.suppress(OSError):
+            if not self._restart_path.exists() or self._restart_path.read_bytes() != previous_nonce.encode():
+                self._restart_path.write_text(previous_nonce)
+                return True
+        return False
+
+    def remove_files(self) -> None:
+        """Deletes all states."""
+        shutil.rmtree(self._directory.parent, ignore_errors=True)

@@ -1,0 +1,80 @@
+"""The rounds of a worker in an audited run. Read `AuditedDriver._select_state` first."""
+
+import logging
+from concurrent.futures import Future
+
+from pullpush.protocol.audit import ReplayClaim, compute_environment_hash
+from pullpush.worker.array_worker import ArrayWorker
+from pullpush.worker.audit.bounds import find_bound_violation
+from pullpush.worker.round_arrays import Round
+from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.local_round import LocalRound
+from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
+
+_logger = logging.getLogger(__name__)
+
+
+class AuditedDriver(RoundDriver):
+    """Starts each round from exactly the state that the last sealed contribution produced, or from a complete reset."""
+
+    def __init__(self, array_worker: ArrayWorker, local_round: LocalRound, hooks: RoundHooks) -> None:
+        super().__init__(array_worker, local_round, hooks)
+        assert array_worker.audit is not None
+        self._link = array_worker.audit
+        self._environment_hash = ""
+        self._state_hash: Future[str] | str = ""
+        """A future unless the round starts from a reset, whose state is not stored."""
+
+    def begin_round(self) -> None:
+        local_round = self._local_round
+        environment = local_round.describe_environment()
+        if (environment_hash := compute_environment_hash(environment)) != self._environment_hash:
+            self._link.check_environment(environment)
+            self._environment_hash = environment_hash
+        if (current := self._array_worker.wait_for_round()) is None:
+            self._link.store.remove_files()
+            return local_round.begin(None)
+        nonce = None if self._link.order.must_reset else self._link.sealed_nonce
+        if nonce and (state := self._select_state(current, nonce)):
+            self._state_hash = self._link.start_saving(state, current.number, nonce)
+        else:
+            self._state_hash = local_round.reset_state()
+        self._link.absorbed_nonce = None
+        self._begin_steps(current)
+
+    def finish_round(self) -> None:
+        assert self._local_round.round is not None
+        # The state shares the correction and the residual with the worker, so it must be stored before they change.
+        state_hash = self._state_hash.result() if isinstance(self._state_hash, Future) else self._state_hash
+        work = self._finish_steps()
+        claim = ReplayClaim(
+            state_hash=state_hash,
+            batch_count=self._local_round.batch_count,
+            is_reset=isinstance(self._state_hash, str),
+            rate_sums=self._array_worker.arrays.order_rate_sums(work.learning_rate_sums).tobytes(),
+            environment_hash=self._environment_hash,
+            gain_factor=self._local_round.round.gain_factor,
+            worker_count=self._array_worker.config.worker_count,
+        )
+        self._contribute(work, claim)
+
+    def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:
+        """Puts the worker into the state that follows the contribution `sealed_nonce`. Returns it, or None to reset."""
+        local_round, link = self._local_round, self._link
+        if local_round.has_begun:
+            state = local_round.export_state(current, copy=False)
+            if state.resets.consensus_count or state.resets.optimizer_count:  # A part of it was discarded.
+                return None
+            if link.absorbed_nonce == sealed_nonce:
+                return None if find_bound_violation(state, self._array_worker.algorithm, current.spread) else state
+        elif not link.store.register_restart(sealed_nonce):
+            return None
+        # The last round was not sealed, or was another process's. It must leave no trace.
+        if (stored := link.store.load_successor(sealed_nonce, current.number)) is None:
+            return None
+        try:
+            local_round.import_state(stored)
+        except ValueError as error:
+            _logger.warning("worker %d resets its state: %s", self._array_worker.index, error)
+            return None
+        return stored

@@ -1,0 +1,40 @@
+"""Makes a round's bits a function of its inputs and of the environment that `describe_environment` returns."""
+
+import os
+import platform
+
+import numba
+import numpy as np
+import torch
+from numba.core.registry import cpu_target
+from torch import nn
+
+from pullpush.files import compute_hash
+from pullpush.protocol.audit import ReplayEnvironment
+
+
+def enable_determinism() -> None:
+    """Call before each round, because a trainer may set these options by itself."""
+    os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    torch.use_deterministic_algorithms(True)
+    torch.backends.cudnn.benchmark = False
+    # Filling each new tensor costs a pass over it, and helps only code that reads uninitialized memory.
+    torch.utils.deterministic.fill_uninitialized_memory = False  # type: ignore[attr-defined]
+
+
+def describe_environment(model: nn.Module) -> ReplayEnvironment:
+    """Returns what selects the kernels of a round, and their order of summation."""
+    devices = {parameter.device for parameter in model.parameters()}
+    names = {torch.cuda.get_device_name(device) if device.type == "cuda" else device.type for device in devices}
+    _, cpu_name, cpu_features = cpu_target.target_context.codegen().magic_tuple()
+    return {
+        "device": ", ".join(sorted(names))[:200],
+        "CPU": f"{platform.machine()} {cpu_name}",
+        "instruction set": f"{torch.backends.cpu.get_cpu_capability()} {compute_hash(cpu_features.encode())[:8]}",
+        "thread count": str(torch.get_num_threads()),
+        "Python": ".".join(platform.python_version_tuple()[:2]),
+        "libc": " ".join(platform.libc_ver()),
+        "torch": str(torch.__version__),
+        "numpy": np.__version__,
+        "numba": numba.__version__,
+    }

@@ -1,0 +1,212 @@
+"""Whatever a worker hands an auditor gives a verdict against that worker, and the auditor's own faults never do."""
+
+import asyncio
+import json
+import os
+import shutil
+from functools import partial
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from harness.audited_runs import create_config
+from harness.audited_script import train
+from pullpush.auditor import replayer as replayer_module
+from pullpush.auditor import state_inbox
+from pullpush.auditor.fork_server import ForkServer
+from pullpush.auditor.replay_process import start_replay
+from pullpush.auditor.replayer import Audit, Replayer
+from pullpush.auditor.self_test import ScriptProfile
+from pullpush.auditor.state_inbox import StateInbox
+from pullpush.errors import RefusedError, UnavailableError
+from pullpush.protocol.audit import compute_environment_hash
+from pullpush.protocol.audit_task import AuditTask
+from pullpush.worker.audit.replay_files import Recording, ReplaySetup
+from pullpush.worker.state import CarriedState
+
+HOST = "worker-2"
+
+
+class RecordedRound:
+    """Audits round 3 of a self-test's recording, with the real replayer and inbox."""
+
+    def __init__(self, directory):
+        self.config = create_config(directory / "run")
+        self.directory = directory / "inputs"
+        self.directory.mkdir()
+        with ForkServer(partial(train, "sgd", {})) as fork_server:
+            self.recording = asyncio.run(self._record(fork_server))
+        self.state = CarriedState.from_bytes((self.directory / "state.safetensors").read_bytes())
+        self.slicing = SimpleNamespace(manifest=self.recording.manifest)
+
+    async def _record(self, fork_server):
+        setup = ReplaySetup(input_directory=str(self.directory))
+        async with start_replay(fork_server, self.config, setup, 2, 3) as process:
+            return await process.wait_for_result(Recording, 100)
+
+    async def write_inputs(self, contribution, inputs):
+        for path in self.directory.glob("[am]*"):
+            shutil.copy(path, inputs.directory)
+        return replace(self.recording.rounds[0], contribution=contribution)
+
+    def forge_state(self, **arrays):
+        """Returns the options of `audit` for a worker that has committed to the changed state."""
+        state = CarriedState(self.state.arrays | {name.replace("__", "."): array for name, array in arrays.items()})
+        return {"body": state.to_bytes(), "claim": {"state_hash": state.compute_hash()}}
+
+    def audit(self, *, body=None, claim=(), header=(), script=None, cache=None, **changes):
+        contribution = self.recording.rounds[0].contribution
+        claim = {"environment_hash": compute_environment_hash(self.recording.environment), **dict(claim)}
+        header = replace(contribution.header, replay=replace(contribution.header.replay, **claim), **dict(header))
+        task = AuditTask(
+            audit_id=7, worker=2, host=HOST, contributions=(replace(contribution, header=header, **changes),)
+        )
+        with ForkServer(script or partial(train, "sgd", {})) as fork_server:
+            body = self.state.to_bytes() if body is None else body
+            return asyncio.run(self._run_audit(fork_server, cache or self, task, body))
+
+    async def _run_audit(self, fork_server, cache, task, body):
+        inbox = StateInbox(max_state_size=2 * self.recording.state_size)
+        profile = ScriptProfile.from_recording(self.recording, 0)
+        replayer = Replayer(
+            self.config, fork_server, profile, cache, inbox, asyncio.Semaphore(), 1, self.directory.parent
+        )
+        audit = asyncio.create_task(replayer.run_audit(Audit(task)))
+        while not (await asyncio.wait([audit], timeout=0.02))[0]:
+            inbox.record_leader_contact()
+            if body != "withheld":
+                await asyncio.gather(inbox.receive_state(create_call(body), HOST), return_exceptions=True)
+        return audit.result()
+
+
+def create_call(body):
+    content = asyncio.StreamReader()
+    content.feed_data(body)
+    return SimpleNamespace(arguments=["7", "3"], request=SimpleNamespace(content_length=len(body), content=content))
+
+
+@pytest.fixture(scope="module")
+def recorded(tmp_path_factory):
+    return RecordedRound(tmp_path_factory.mktemp("recorded"))
+
+
+def test_honest_round_matches(recorded):
+    report = recorded.audit()
+    assert report.outcome == "match"
+    assert np.frombuffer(report.correction_sketches, np.float32).reshape(8, 32).any(axis=1).all()
+
+
+@pytest.mark.parametrize(
+    ("changes", "name"),
+    [
+        ({"slice_hashes": ("0", "0")}, "update, buffers"),
+        ({"next_state_hash": "0"}, "next state"),
+        ({"next_round": 6}, "next state"),
+        ({"gain_factor": 2.0}, "next state"),
+        ({"header": {"steps": 7}}, "steps"),
+        ({"header": {"schedule_digest": "other"}}, "schedule"),
+        ({"header": {"clipped_step_count": 5}}, "clipped steps"),
+        ({"header": {"batch_norm": None}}, "BatchNorm report"),
+        ({"claim": {"rate_sums": bytes(32)}}, "learning rates"),
+        ({"claim": {"batch_count": 2**32}}, "batch count"),
+    ],
+)
+def test_each_claim_is_compared(recorded, changes, name):
+    report = recorded.audit(**changes)
+    assert (report.outcome, report.mismatched_round, report.detail) == ("mismatch", 3, f"round 3 differs in: {name}")
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"body": b""}, "no longer has the state"),
+        ({"body": "withheld"}, "sent no state"),
+        ({"body": bytes(2**20)}, "the limit is"),
+        ({"body": b"cos\nsystem\n(S'exit 1'\ntR."}, "not a safetensors file"),
+        ({"claim": {"state_hash": "0" * 64}}, "does not have the hash"),
+        ({"claim": {"environment_hash": "other"}}, "another environment"),
+        ({"claim": {"is_reset": True, "state_hash": "ff"}}, "'schedule' does not fit"),
+        ({"claim": {"is_reset": True, "state_hash": "02"}}, "the scheduler's unit is 'round'"),
+    ],
+)
+def test_unusable_answer_is_a_missing_state(recorded, monkeypatch, changes, cause):
+    monkeypatch.setattr(state_inbox, "STATE_TIMEOUT_SECONDS", 1)
+    monkeypatch.setattr(replayer_module, "_PROMPT_SECONDS", 0.5)
+    report = recorded.audit(**changes)
+    assert report.outcome == "missing_state" and cause in report.detail
+
+
+@pytest.mark.parametrize(
+    ("name", "forge", "cause"),
+    [
+        ("consensus__residual", lambda array: array + 0.1, "quantization residual is"),
+        ("consensus__deviation", lambda array: array + 1, "offset is"),
+        ("consensus__deviation", lambda array: array * np.nan, "offset is nan"),
+        ("consensus__squared_deviation", lambda array: np.array(1e-20), "offset is"),
+        ("consensus__squared_deviation", lambda array: np.array(-1.0), "math domain"),
+        ("consensus__correction", lambda array: array[:-1], "'consensus' does not fit"),
+        ("optimizer__structure", lambda array: np.frombuffer(b"[" * 5000, np.uint8), "'optimizer' does not fit"),
+        ("data__offset", lambda array: np.array(-5), "twice with the worker's state"),
+    ],
+)
+def test_forged_state_beyond_its_bounds_is_a_missing_state(recorded, name, forge, cause):
+    report = recorded.audit(**recorded.forge_state(**{name: forge(recorded.state.arrays[name.replace("__", ".")])}))
+    assert report.outcome == "missing_state" and cause in report.detail
+
+
+def test_state_cannot_set_an_option_of_the_optimizer(recorded):
+    """With `maximize`, every later round would ascend, and replay exactly."""
+    structure = json.loads(recorded.state.arrays["optimizer.structure"].tobytes())
+    structure[2].append("maximize")
+    structure[1][1][3][1] = ["dict", ["list", ["tuple", "maximize", True]]]
+    array = np.frombuffer(json.dumps(structure).encode(), np.uint8)
+    report = recorded.audit(**recorded.forge_state(optimizer__structure=array))
+    assert report.outcome == "missing_state" and "maximize" in report.detail
+
+
+def test_replay_that_a_state_makes_endless_is_a_missing_state(recorded, monkeypatch):
+    def hang_with_state(index):
+        CarriedState.from_bytes = lambda content: os.read(os.pipe()[0], 1)
+        train("sgd", {}, index)
+
+    monkeypatch.setattr(replayer_module, "_BASE_TIMEOUT_SECONDS", 5)
+    report = recorded.audit(script=hang_with_state)
+    assert report.outcome == "missing_state" and "did not answer in" in report.detail
+
+
+def test_failure_of_the_auditors_script_is_lost(recorded):
+    report = recorded.audit(script=lambda index: open(f"/no/shard-{index}"))  # noqa: SIM115
+    assert report.outcome == "lost" and "/no/shard-2" in report.detail
+
+
+def test_replays_that_disagree_are_lost(recorded):
+    report = recorded.audit(script=lambda index: train("sgd", {"shift": os.getpid() * 1e-6}, index))
+    assert report.outcome == "lost" and "not deterministic" in report.detail
+
+
+def test_unreadable_model_is_lost(recorded):
+    async def fail(contribution, inputs):
+        raise UnavailableError("no replica answers")
+
+    async def damage_model(contribution, inputs):
+        replayed = await recorded.write_inputs(contribution, inputs)
+        path = inputs.directory / "model-2.0"
+        path.write_bytes(bytes(path.stat().st_size))
+        return replayed
+
+    for write_inputs in (fail, damage_model):
+        cache = SimpleNamespace(slicing=recorded.slicing, write_inputs=write_inputs)
+        assert recorded.audit(cache=cache).outcome == "lost"
+
+
+def test_only_the_audited_host_can_answer(tmp_path):
+    async def send_from_other_host():
+        inbox = StateInbox(max_state_size=100)
+        with inbox.expect_state(7, 3, HOST, tmp_path / "state") as delivery:
+            with pytest.raises(RefusedError, match="expects no such state"):
+                await inbox.receive_state(create_call(b""), "worker-1")
+            return delivery.is_done
+
+    assert not asyncio.run(send_from_other_host())
