@@ -1,11 +1,12 @@
-"""Which candidate models a replica refuses as diverged."""
+"""How a replica derives a candidate model, and which ones it refuses as diverged."""
 
 import asyncio
 
 import numpy as np
 import pytest
 
-from pullpush.algorithm.codec import encode
+from pullpush.algorithm.codec import SEGMENT_BLOCKS, encode
+from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.errors import RefusedError
 from pullpush.protocol.layout import TensorSpec
@@ -17,8 +18,9 @@ from pullpush.storage.store import Store
 from tests.server.builders import create_slicing
 
 
-def prepare_round(directory, dtype, initial_value, update):
-    specs = (TensorSpec("mask", "float32", (1,), "constant"), TensorSpec("weight", dtype, (256,)))
+def create_run(directory, dtype, initial_value, size):
+    """Stores round 0, and returns the store and a request to prepare round 1."""
+    specs = (TensorSpec("mask", "float32", (1,), "constant"), TensorSpec("weight", dtype, (size,)))
     store = Store(directory)
     state = ModelState(create_slicing(specs, slice_count=1, download_bits=32))
     state.load_tensors({"mask": -np.inf, "weight": initial_value})
@@ -30,6 +32,11 @@ def prepare_round(directory, dtype, initial_value, update):
     request = PrepareRequest(
         parent=record, attempt="1-b", aggregators=[], outer_coefficients=OuterCoefficients(1, 0), rule_state=b""
     )
+    return store, request
+
+
+def prepare_round(directory, dtype, initial_value, update):
+    store, request = create_run(directory, dtype, initial_value, 256)
 
     async def prepare():
         chain = Chain(store, None)
@@ -58,3 +65,24 @@ def test_diverged_candidate_is_refused(tmp_path, dtype, initial_value, update, m
 def test_large_but_steady_candidate_is_stored(tmp_path, initial_value, update):
     expected = {"mask": np.full(1, -np.inf, np.float32), "weight": np.full(256, initial_value + update, np.float32)}
     assert prepare_round(tmp_path, "float32", initial_value, update).model_hash == compute_model_hash(expected)
+
+
+@pytest.mark.parametrize("rival_segment_count", [None, 1, 3])
+def test_candidate_that_was_derived_in_parts_has_the_same_hash(tmp_path, rival_segment_count):
+    """A rival attempt, as from a deposed leader, overwrites the parts that were derived before it."""
+    size = 3 * SEGMENT_BLOCKS * BLOCK_SIZE
+    store, request = create_run(tmp_path, "float32", 1, size)
+    update = np.arange(size, dtype=np.float32) / size
+    payloads = [encode(update.copy(), 32)]
+
+    async def prepare():
+        chain = Chain(store, None)
+        await chain.load()
+        await chain.derive_segments(request, payloads, [1])
+        await chain.derive_segments(request, payloads, [2])
+        if rival_segment_count:
+            await chain.derive_segments(request, [encode(-update, 32)], [rival_segment_count])
+        return await chain.prepare_candidate(request, payloads)
+
+    expected = {"mask": np.full(1, -np.inf, np.float32), "weight": 1 + update}
+    assert asyncio.run(prepare()).model_hash == compute_model_hash(expected)

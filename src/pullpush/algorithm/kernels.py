@@ -21,8 +21,15 @@ Matrix = NDArray[np.float32]
 ByteGroup = tuple[Bytes, ...]
 GROUP_SIZE = 16
 """The length of a ByteGroup. A kernel that takes a group needs the GIL once for all of its arrays."""
+_CACHE_LINE_BYTES = 64
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def create_aligned_zeros(value_count: int) -> Floats:
+    """Returns an array that starts on a cache line. A vector store that spans two lines takes twice as long."""
+    values = np.zeros(value_count + _CACHE_LINE_BYTES // 4, np.float32)
+    return values[-values.ctypes.data % _CACHE_LINE_BYTES // 4 :][:value_count]
 
 
 def _hash_source_files(function: Callable[..., Any]) -> int:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Container, Iterable, Mapping
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 from typing import Any, Literal
 
@@ -58,6 +58,7 @@ def describe_arrays(arrays: Mapping[str, Array]) -> tuple[TensorSpec, ...]:
     )
 
 
+@lru_cache(MAX_TENSOR_COUNT)
 def remove_compile_prefixes(name: str) -> str:
     """Returns a tensor's name without the parts that `torch.compile` adds for each compiled module."""
     return ".".join(part for part in name.split(".") if part != "_orig_mod")

@@ -11,7 +11,7 @@ from pullpush.algorithm.batch_norm.calibration import rebase_layer
 from pullpush.algorithm.codec import SEGMENT_BLOCKS, Encoded, get_encoded_size, list_segments
 from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.floating_point import use_ieee_arithmetic
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats
+from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, create_aligned_zeros
 from pullpush.algorithm.outer import OUTER_OPTIMIZERS, create_outer_optimizer
 from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers
 from pullpush.errors import ConfigError, IntegrityError
@@ -140,7 +140,7 @@ class ModelState:
     def __init__(self, slicing: Slicing) -> None:
         self.slicing = slicing
         layout = slicing.layout
-        self.parameters = np.zeros(layout.value_count, np.float32)
+        self.parameters = create_aligned_zeros(layout.value_count)
         self.optimizer_state = slicing.outer_optimizer.create_state(layout.value_count)
         self.channel_values = {name: np.zeros(channel.size, np.uint8) for name, channel in slicing.channels.items()}
         self.constants = np.zeros(layout.constant_size, np.uint8)
@@ -186,8 +186,9 @@ class ModelState:
         *,
         parent: "ModelState | None" = None,
         observe: Callable[[Floats, Floats, slice], None] | None = None,
+        segments: slice = slice(None),
     ) -> None:
-        """Applies one slice of a round's aggregate, from `parent` or in place.
+        """Applies one slice of a round's aggregate, from `parent` or in place. `segments` selects parameters.
 
         For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks.
         Unless the state changes in place, the slices of the parameters must come first.
@@ -208,8 +209,8 @@ class ModelState:
         first_block = self.slicing.block_ranges[index].start
         value_count = self.slicing.get_value_count(index)
         encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
-        decoded = np.empty(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE), np.float32)
-        for segment in list_segments(value_count):
+        decoded = create_aligned_zeros(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE))
+        for segment in list_segments(value_count)[segments]:
             blocks = slice(first_block + segment.start, first_block + segment.stop)
             values = get_value_range(blocks)
             update = decoded[: values.stop - values.start]
@@ -225,12 +226,10 @@ class ModelState:
                 self._get_optimizer_views(values),
             )
 
-    def apply_aggregate(
-        self, payloads: Sequence[Bytes], coefficients: OuterCoefficients, parent: "ModelState | None" = None
-    ) -> None:
-        """Applies every slice of a round's aggregate."""
+    def apply_aggregate(self, payloads: Sequence[Bytes], coefficients: OuterCoefficients) -> None:
+        """Applies every slice of a round's aggregate in place."""
         for index in self.slicing.indices:
-            self.apply_slice(index, payloads[index], coefficients, parent=parent)
+            self.apply_slice(index, payloads[index], coefficients)
 
     def get_snapshot_part(self, snapshot_round: int, index: int) -> list[Bytes]:
         """Returns the views that, concatenated, are one part of a snapshot. Round 0 omits the optimizer's state."""

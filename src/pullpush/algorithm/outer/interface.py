@@ -4,9 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import numpy as np
-
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Floats, create_aligned_zeros
 from pullpush.algorithm.settings import ResolvedSettings
 
 RebasedLayers = tuple[tuple[int, float], ...]
@@ -34,7 +32,7 @@ class OuterOptimizer(ABC):
 
     def create_state(self, value_count: int) -> dict[str, Floats]:
         """Returns the state of round 0. It is zero, so that snapshot 0 need not store it."""
-        return {name: np.zeros(value_count, np.float32) for name in self.state_names}
+        return {name: create_aligned_zeros(value_count) for name in self.state_names}
 
     @abstractmethod
     def compute_coefficients(

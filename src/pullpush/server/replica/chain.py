@@ -7,6 +7,7 @@ import logging
 import math
 from collections.abc import Mapping
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -32,6 +33,14 @@ DIVERGED_GROWTH = 10.0
 _logger = logging.getLogger(__name__)
 
 
+class _PartialCandidate(NamedTuple):
+    """The candidate holds `parent`'s model plus the first `segment_counts[i]` segments of each `payloads[i]`."""
+
+    parent: Record
+    payloads: list[Bytes]
+    segment_counts: list[int]
+
+
 class Chain:
     """Hold `lock` for every method that changes the chain, and never cancel one: they hand arrays to threads."""
 
@@ -48,6 +57,7 @@ class Chain:
         self._state: ModelState
         self._candidate: ModelState
         self._candidate_id: tuple[str, str] | None = None  # Attempt and model hash.
+        self._partial: _PartialCandidate | None = None
         self._candidate_files: set[AttemptId] = set()
         self._snapshot: tuple[ModelState, Commit, asyncio.Task[None]] | None = None
 
@@ -102,6 +112,27 @@ class Chain:
                 payload = np.concatenate(self._state.get_snapshot_part(commit.round, index))
                 state.load_snapshot_part(commit.round, index, payload)
             self._start_snapshot(state, commit)
+
+    async def derive_segments(self, request: PrepareRequest, payloads: list[Bytes], segment_counts: list[int]) -> None:
+        """Does part of `prepare_candidate` ahead, on the leading segments of each slice of the parameters."""
+        snapshot = self._snapshot
+        is_candidate_in_use = (
+            snapshot and snapshot[0] is self._candidate and (not snapshot[2].done() or snapshot[2].exception())
+        )
+        if self.head != request.parent or is_candidate_in_use or request.outer_coefficients.rebased_layers is not None:
+            return
+        assert self.head is not None
+        starts = self._claim_candidate(payloads)
+
+        def apply_segments() -> None:
+            for index, stop in enumerate(segment_counts):
+                segments = slice(starts.get(index), stop)
+                self._candidate.apply_slice(
+                    index, payloads[index], request.outer_coefficients, parent=self._state, segments=segments
+                )
+
+        await asyncio.to_thread(apply_segments)
+        self._partial = _PartialCandidate(self.head, payloads, segment_counts)
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
@@ -182,7 +213,7 @@ class Chain:
         await self.wait_for_snapshot()
         if self.head is None:
             self._allocate_states(first_record)
-        self._candidate_id = None
+        self._candidate_id = self._partial = None
         await self.source.load_snapshot(self._candidate, head.commit, first_record.commit)
         self._state.constants[:] = self._candidate.constants
         commits = [record.commit for record in (*skipped, head)]
@@ -244,7 +275,14 @@ class Chain:
         slicing = Slicing(first_record.manifest)
         self._state = ModelState(slicing)
         self._candidate = ModelState(slicing)
-        self._candidate_id = None
+        self._candidate_id = self._partial = None
+
+    def _claim_candidate(self, payloads: list[Bytes]) -> dict[int, int]:
+        """Call before writing the candidate. Returns by slice how many segments of `payloads` it already holds."""
+        partial = self._partial
+        self._candidate_id = self._partial = None
+        is_intact = partial and partial.parent is self.head and partial.payloads is payloads
+        return dict(enumerate(partial.segment_counts)) if partial and is_intact else {}
 
     async def _compute_candidate(
         self, payloads: list[Bytes], coefficients: OuterCoefficients, *, is_committed: bool = False
@@ -252,14 +290,16 @@ class Chain:
         """Overwrites the candidate and returns its model hash."""
 
         def apply_and_hash() -> str:
-            self._candidate.apply_aggregate(payloads, coefficients, parent=self._state)
+            for index, payload in enumerate(payloads):
+                segments = slice(starts.get(index), None)
+                self._candidate.apply_slice(index, payload, coefficients, parent=self._state, segments=segments)
             if not is_committed:
                 self._check_divergence(self._candidate.get_tensors())
             return self._candidate.compute_hash()
 
         if self._snapshot and self._snapshot[0] is self._candidate:
             await self.wait_for_snapshot()
-        self._candidate_id = None
+        starts = self._claim_candidate(payloads)
         return await asyncio.to_thread(apply_and_hash)
 
     async def _append_record(self, record: Record, payloads: list[Bytes] | None = None) -> None:

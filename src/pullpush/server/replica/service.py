@@ -5,10 +5,7 @@ import contextlib
 import logging
 import secrets
 
-import numpy as np
-
-from pullpush.algorithm.kernels import Bytes
-from pullpush.concurrency import gather_all, race
+from pullpush.concurrency import race
 from pullpush.config import Config
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, pin_path
@@ -30,6 +27,7 @@ from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
 from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.evaluation_copy import serve_evaluations
 from pullpush.server.replica.follower import Follower
+from pullpush.server.replica.incoming_aggregate import receive_aggregate
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.server.replica.remote_copy import wait_for_remote_copy
 from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
@@ -41,8 +39,6 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
-MAX_FETCH_COUNT = 16
-"""Per aggregator. With a connection per slice, the handshakes can outlast their timeout at every retry."""
 MAX_INLINE_LAG = 8
 """A replica this many rounds behind catches up inside the leader's request; further behind, in the background."""
 
@@ -207,19 +203,7 @@ class Replica(Service):
         await self._require_ready(request.parent)
         if self._chain.head is None:
             await self._state.change_chain(lambda: self._state.advance_chain(request.parent))
-        slicing = self._chain.slicing
-
-        slots = {name: asyncio.Semaphore(MAX_FETCH_COUNT) for name in request.aggregators}
-
-        async def fetch_candidate(index: int) -> Bytes:
-            payload = np.empty(slicing.get_aggregate_size(index), np.uint8)
-            path = routes.CANDIDATE.get_path(request.parent.round + 1, request.attempt, index)
-            name = request.aggregators[index]
-            async with slots[name]:
-                await self.transport.fetch_into(name, path, slicing.order_by_segment(index, payload))
-            return payload
-
-        payloads = await gather_all(map(fetch_candidate, slicing.indices))
+        payloads = await receive_aggregate(self.transport, self._chain, request)
 
         async def prepare() -> PrepareReply:
             await self._state.promise_ballot(request.ballot)
