@@ -13,6 +13,7 @@ from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, mainta
 from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, PullPushError, RefusedError, RunFailedError, UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.announcement_stream import decode_announcement
 from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import LogId
 from pullpush.protocol.messages import Announcement, JoinReply, Placement, WorkerReport
@@ -84,13 +85,14 @@ class Connection:
 
     async def _receive_announcements(self, name: str, path: str) -> WSMessage | None:
         """Returns the message that ended the subscription, or None if the connection failed."""
+        announcement = None
         try:
             async with self.transport.subscribe(name, path) as websocket, self._send_classes(websocket):
                 while (message := await websocket.receive()).type in (WSMsgType.BINARY, WSMsgType.TEXT):
                     if message.type == WSMsgType.TEXT:
                         self.transport.known_servers.learn_list(msgspec.json.decode(message.data, type=ServerList))
                         continue
-                    announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
+                    announcement = decode_announcement(message.data, announcement)
                     self._leaders.pop(name, None)
                     if announcement:
                         self._leaders[name] = announcement, websocket

@@ -8,8 +8,9 @@ from typing import NamedTuple
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
-from pullpush.concurrency import Signal, race
+from pullpush.concurrency import Signal, race, start_task
 from pullpush.errors import RefusedError
+from pullpush.protocol.announcement_stream import encode_announcement
 from pullpush.protocol.class_list import MAX_CLASS_LIST_BYTES
 from pullpush.protocol.messages import WorkerReport
 from pullpush.protocol.subscription import DUPLICATE_CLOSE_CODE, RECLAIM_PATH, REPLACED_CLOSE_CODE
@@ -18,6 +19,9 @@ from pullpush.server.coordinator.leader import Leader
 from pullpush.transport.budget import Budget
 from pullpush.transport.known_servers import KnownServers
 from pullpush.transport.service import DECODING_ERRORS, Call
+
+BROADCAST_BATCH_SIZE = 128
+"""Subscriptions in one turn of the event loop. A turn for thousands would delay the lease's renewal and the probes."""
 
 
 class _CloseFrame(NamedTuple):
@@ -38,6 +42,8 @@ class Subscriptions:
         self._class_votes = ClassVotes()
         self._outdated: dict[int, asyncio.Event] = {}
         """By subscribed worker: set while it lacks the current announcement."""
+        self._due_workers: set[int] = set()
+        self._broadcast: asyncio.Task[None] | None = None
         self._announced = Signal()
 
     async def run(self) -> None:
@@ -50,8 +56,9 @@ class Subscriptions:
 
     def send_announcement(self, workers: Iterable[int] | None = None) -> None:
         """Sends the current announcement to `workers`, or to all: nil without a leader."""
-        for worker in self._outdated.keys() if workers is None else self._outdated.keys() & workers:
-            self._outdated[worker].set()
+        self._due_workers.update(self._outdated if workers is None else workers)
+        if self._broadcast is None or self._broadcast.done():
+            self._broadcast = start_task(self._wake_subscriptions())
         self._announced.notify()
 
     async def wait_for_final_round(self, timeout_seconds: float) -> bool:
@@ -100,6 +107,16 @@ class Subscriptions:
         await websocket.close(code=frame.code, message=frame.reason.encode())
         return websocket
 
+    async def _wake_subscriptions(self) -> None:
+        """Finishes each pass before the next, so that frequent announcements starve no worker."""
+        while self._due_workers:
+            for count, worker in enumerate(list(self._due_workers), 1):
+                self._due_workers.remove(worker)
+                if is_outdated := self._outdated.get(worker):
+                    is_outdated.set()
+                if count % BROADCAST_BATCH_SIZE == 0:
+                    await asyncio.sleep(0)
+
     def _notify_leader(self) -> None:
         if leader := self._get_leader():
             leader.collector.changed.notify()
@@ -125,7 +142,7 @@ class Subscriptions:
                     if conflict := self._class_votes.judge_new_list(worker, leader.term.config.byzantine_count):
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
-            await websocket.send_bytes(msgspec.msgpack.encode(announcement))
+            await websocket.send_bytes(encode_announcement(announcement, None))
             await is_outdated.wait()
 
     async def _receive_reports(self, worker: int, websocket: web.WebSocketResponse) -> object:

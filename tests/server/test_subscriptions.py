@@ -1,0 +1,39 @@
+"""A broadcast to more subscriptions than one turn of the event loop serves, on stub WebSockets."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+from pullpush.server.coordinator.subscriptions import BROADCAST_BATCH_SIZE, Subscriptions
+
+WORKER_COUNT = 3 * BROADCAST_BATCH_SIZE
+
+
+def test_announcement_during_a_broadcast_reaches_every_worker_in_batches():
+    subscriptions = Subscriptions(lambda: None, SimpleNamespace(server_list=None))
+    clock = SimpleNamespace(turn=0)
+    sent_turns = {}
+
+    def create_call(worker):
+        async def send_bytes(message):
+            sent_turns.setdefault(worker, []).append(clock.turn)
+
+        async def accept_websocket(max_message_bytes):
+            return SimpleNamespace(send_bytes=send_bytes, receive=asyncio.Event().wait)
+
+        return SimpleNamespace(accept_websocket=accept_websocket, budget=None)
+
+    async def run_turns():
+        tasks = [asyncio.create_task(subscriptions.serve_worker(i, "", create_call(i))) for i in range(WORKER_COUNT)]
+        for clock.turn in range(30):
+            if clock.turn in (10, 13):
+                subscriptions.send_announcement()
+            await asyncio.sleep(0)
+        for task in tasks:
+            task.cancel()
+
+    asyncio.run(run_turns())
+    assert len(sent_turns) == WORKER_COUNT
+    assert all(turns[-1] >= 13 for turns in sent_turns.values())
+    counts_by_turn = Counter(turn for turns in sent_turns.values() for turn in turns[1:])
+    assert max(counts_by_turn.values()) == BROADCAST_BATCH_SIZE
