@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from pullpush.config import Config
 from pullpush.errors import ConfigError
+from pullpush.launcher.checkpoint import load_checkpoint
 from pullpush.launcher.processes import ManagedProcess
 from pullpush.launcher.supervisor import describe_exit
 from pullpush.launcher.topology import get_worker_environment
+from pullpush.launcher.warm_start import fit_checkpoint
 from pullpush.protocol.layout import Array, TensorSpec, describe_arrays, remove_compile_prefixes
 from pullpush.protocol.records import Record
-from pullpush.storage.model_file import conform_tensors, load_initial_model, load_model, save_model
+from pullpush.storage.model_file import load_initial_model, load_model, save_model
 from pullpush.storage.model_state import compute_model_hash
 from pullpush.worker.environment import INITIAL_MODEL_VARIABLE
 from pullpush.worker_status import CPU_VARIABLE
@@ -28,7 +30,7 @@ _NOTICE_SECONDS = 20.0
 _NO_GPU_PATTERN = re.compile(r"not compiled with CUDA|no NVIDIA driver|No CUDA GPUs|_cuda_setDevice|on a CUDA device")
 _PROCESS_GROUP_ADVICE = (
     "it starts a torch.distributed process group, but WORLD_SIZE and RANK describe workers that train independently; "
-    "remove init_process_group and DistributedDataParallel, and keep selecting the shard by RANK and WORLD_SIZE"
+    "import pullpush before init_process_group, which gives each worker a group of its own, or start it with torchrun"
 )
 
 
@@ -36,14 +38,11 @@ def write_initial_model(
     config: Config, command: Sequence[str], warm_start: Path | None, environment: Mapping[str, str] | None = None
 ) -> None:
     """Writes `run.initial_model`. The command gives the tensors and their kinds; `warm_start` replaces the values."""
-    values: dict[str, Array] = {}
-    specs = None
-    if warm_start:
-        values, specs = load_model(warm_start)
+    checkpoint = load_checkpoint(warm_start) if warm_start else None
+    tensors: dict[str, Array] = {}
+    specs = checkpoint.specs if checkpoint else None
     if command:
         tensors, specs = _capture_model(config, command, environment or {})
-        if not warm_start:
-            values = tensors
     if specs is None:
         raise ConfigError(
             f"{warm_start} was not written by pullpush, so it does not say which tensors are parameters; "
@@ -57,7 +56,10 @@ def write_initial_model(
         )
         for spec in specs
     )
-    save_model(config.initial_model_path, conform_tensors(values, specs, str(warm_start)), specs)
+    if checkpoint:
+        tensors, report = fit_checkpoint(checkpoint, specs, tensors)
+        print(report, file=sys.stderr)
+    save_model(config.initial_model_path, tensors, specs)
 
 
 def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Path | None, *, resume: bool) -> None:
@@ -72,7 +74,7 @@ def prepare_initial_model(config: Config, command: Sequence[str], warm_start: Pa
         write_initial_model(config, command, warm_start)
     elif warm_start:
         tensors, specs = load_model(path)
-        values = conform_tensors(load_model(warm_start)[0], specs or describe_arrays(tensors), str(warm_start))
+        values = fit_checkpoint(load_checkpoint(warm_start), specs or describe_arrays(tensors), tensors).tensors
         if compute_model_hash(values) != compute_model_hash(tensors):
             raise ConfigError(f"{path} exists and differs from {warm_start}; start a new run in another directory")
     elif command and not resume:

@@ -149,12 +149,14 @@ class ClusterPlan:
         return tuple(auditors)
 
     def _load_template(self, template: Path) -> ClusterFile:
-        if self.workers or self.workers_per_host or (self.first_port and not (self.servers or self.auditors)):
+        if (self.workers_per_host and not self.workers) or (self.first_port and not (self.servers or self.auditors)):
             raise ConfigError(
-                "--template gives the hosts and ports, except those of --servers, --spares and --auditors; to change "
-                "them, edit the new file and run `init`"
+                "--template gives the hosts and ports, except those of --servers, --workers, --spares and --auditors; "
+                "to change them, edit the new file and run `init`"
             )
         document = Config.load(template).document
+        if self.workers:
+            document = replace(document, workers=self._plan_workers(self.workers, document.workers))
         if self.servers:
             document = replace(document, servers=self._plan_servers(self.servers))
         revoked = sorted(set().union(*map(_read_template_revocations, _list_link_paths(template))))
@@ -180,15 +182,27 @@ class ClusterPlan:
     def _plan_hosts(self, path: Path) -> ClusterFile:
         if not (self.servers and self.workers and self.rounds):
             raise ConfigError(f"{path} does not exist; give --servers, --workers and --rounds, or --template")
-        return ClusterFile(
-            run=RunSettings(rounds=self.rounds),
-            servers=self._plan_servers(self.servers),
-            workers=tuple(
-                WorkerGroup(host=host, site=site, count=self.workers_per_host or 1)
-                for site, hosts in _parse_host_lists("--workers", self.workers).items()
-                for host in hosts
-            ),
-        )
+        servers, workers = self._plan_servers(self.servers), self._plan_workers(self.workers, ())
+        return ClusterFile(run=RunSettings(rounds=self.rounds), servers=servers, workers=workers)
+
+    def _plan_workers(self, host_lists: Sequence[str], earlier: Sequence[WorkerGroup]) -> tuple[WorkerGroup, ...]:
+        """A host of the template keeps its number of workers and its shard sizes, unless `workers_per_host` differs."""
+        groups = []
+        for site, hosts in _parse_host_lists("--workers", host_lists).items():
+            for host in hosts:
+                own = [group for group in earlier if group.host == host]
+                if own and self.workers_per_host in (None, sum(group.count for group in own)):
+                    groups += [replace(group, site=site) for group in own]
+                    continue
+                counts = {self.workers_per_host} if self.workers_per_host else {group.count for group in earlier} or {1}
+                if len(counts) > 1:
+                    raise ConfigError(
+                        f"the template's hosts differ in their workers; give --workers-per-host for {host}"
+                    )
+                if any(group.shard_sizes for group in earlier):
+                    raise ConfigError(f"the template has shard_sizes, but none for {host}; edit a copy of it instead")
+                groups.append(WorkerGroup(host=host, site=site, count=counts.pop()))
+        return tuple(groups)
 
 
 def _list_link_paths(path: Path) -> list[Path]:
