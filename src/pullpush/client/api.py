@@ -43,6 +43,7 @@ from pullpush.storage.archive import (
 from pullpush.storage.export import check_export_path, write_export
 from pullpush.storage.failure_file import read_failure_file, remove_failure_file
 from pullpush.storage.head import UnknownHeadError
+from pullpush.storage.model_average import write_average
 from pullpush.storage.sources import RECORD_BATCH_SIZE
 from pullpush.storage.store import Store
 
@@ -125,6 +126,26 @@ class Client:
             check_export_path(path, record.round, lambda number: self.get_records(number, number)[0])
         write_export(path, self._models.get_state(), record)
         return record
+
+    def export_average(
+        self, path: str | PathLike[str], round_count: int, last_round: int | None = None, *, overwrite: bool = False
+    ) -> Record:
+        """Writes the mean of the `round_count` models up to `last_round`, by default the head, and returns its record.
+
+        Without `overwrite`, raises ConfigError if `path` exists.
+        """
+        path = parse_path(path)
+        if path.exists() and not overwrite:
+            raise ConfigError(f"{path} exists, so it is not replaced by an average; move it, or choose another path")
+        last = self._load_round(last_round)
+        # Round 0 is untrained, and the models before a calibration round have another scale.
+        records = self.get_records(0, last.round)
+        rebased = [record.round for record in records if record.commit.rebased_layers is not None]
+        if not 1 <= round_count <= (limit := last.round - max(rebased, default=0)):
+            raise ConfigError(f"an average up to round {last.round} can have 1 to {limit} rounds, not {round_count}")
+        rounds = range(last.round + 1 - round_count, last.round + 1)
+        write_average(path, map(self._replay_round, rounds), f"{rounds[0]}-{rounds[-1]}")
+        return last
 
     def _load_round(self, round_number: int | None) -> Record:
         """The last round of a directory is a default only if it is final, or the directory is a complete archive."""
