@@ -2,9 +2,16 @@
 #SBATCH --nodes=11
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
+#SBATCH --mem=0
+#SBATCH --no-kill
 #SBATCH --time=08:00:00
 #
-# Usage: sbatch train.sbatch [--resume] RUN_DIRECTORY python train.py
+# Usage: sbatch train.sbatch [--resume] RUN_DIRECTORY COMMAND
+#
+# --mem=0 asks for all memory of each node, and --no-kill keeps the job when a node other than the first fails. Add the
+# option with which your cluster grants devices, such as --gpus-per-node=8. To use all devices of a node, either make them
+# one worker, with the COMMAND `torchrun --standalone --nproc-per-node gpu train.py`, or set WORKERS_PER_NODE and let
+# `python train.py` select its device by LOCAL_RANK.
 #
 # The first three nodes are servers and the others workers. RUN_DIRECTORY must be on a shared file system, and receives
 # the committed rounds and model.safetensors, but no key. Keys stay under LOCAL_DIRECTORY (by default /var/tmp), which must
@@ -54,12 +61,13 @@ if [[ -e $directory/cluster.toml ]]; then
     pullpush init "$directory/cluster.toml" $resume_option -- "$@"
 else
     pullpush init "$directory/cluster.toml" --rounds 600 --finish-by 7h45m \
-        --servers "main=${servers[*]}" --workers "main=${workers[*]}" -- "$@"
+        --servers "main=${servers[*]}" --workers "main=${workers[*]}" --workers-per-host "${WORKERS_PER_NODE:-1}" \
+        -- "$@"
 fi
 
 # Sends the node its bundle through standard input, and runs a pullpush command on it.
 run_on_node() {
-    local srun=(srun --nodes=1 --ntasks=1 --nodelist="$1") bundle="$key_directory-$1"
+    local srun=(srun --nodes=1 --ntasks=1 --cpu-bind=none --nodelist="$1") bundle="$key_directory-$1"
     tar -c --mode=go= -C "$directory/bundles/$1" . |
         "${srun[@]}" sh -c 'install -d -m 700 "$0" && tar -x -C "$0"' "$bundle" &&
         "${srun[@]}" pullpush "$2" "$bundle/cluster.toml" "${@:3}"
