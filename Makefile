@@ -6,6 +6,7 @@ PYTHON ?= python3
 TORCH := torch==2.13.0; python_version < '3.15'
 BIN := .venv/bin
 INSTALLED := .venv/.installed
+FRAMEWORKS := .venv/.frameworks
 LOWEST := .venv-lowest
 CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc 2>/dev/null || echo auto)
 PYTEST_OPTIONS := -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal
@@ -18,7 +19,7 @@ export PATH := $(PATH):$(CURDIR)/.tools/etcd/usr/bin
 demo: $(INSTALLED)
 	$(BIN)/pullpush demo --byzantine 0.1 $(ARGS)
 
-test: $(INSTALLED) etcd
+test: $(FRAMEWORKS) etcd
 	$(BIN)/pytest $(PYTEST_OPTIONS) $(ARGS)
 
 # The tests on the lowest version of each dependency that pyproject.toml allows, except torch: set TORCH for that.
@@ -26,7 +27,7 @@ test: $(INSTALLED) etcd
 test-lowest: $(LOWEST)/.installed etcd
 	NUMBA_CACHE_DIR="$(CURDIR)/$(LOWEST)/numba" $(LOWEST)/bin/pytest $(PYTEST_OPTIONS) $(ARGS)
 
-lint: $(INSTALLED)
+lint: $(FRAMEWORKS)
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
@@ -41,11 +42,19 @@ $(INSTALLED): pyproject.toml
 	$(BIN)/pip install --quiet --editable ".[dev]"
 	touch $@
 
+# torch is installed by now, so no framework brings another build. timm requires torchvision, whose wheels do not
+# import beside every build of torch; its schedulers need only torch.
+$(FRAMEWORKS): $(INSTALLED)
+	$(BIN)/pip install --quiet "$(TORCH)" --editable ".[frameworks]"
+	$(BIN)/pip install --quiet --no-deps "timm>=1.0"
+	touch $@
+
 $(LOWEST)/.installed: pyproject.toml
 	test -x $(LOWEST)/bin/pip || $(PYTHON) -m venv $(LOWEST)
 	$(LOWEST)/bin/pip install --quiet "$(TORCH)" packaging
 	$(LOWEST)/bin/python tests/lowest_versions.py > $(LOWEST)/constraints.txt
-	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt --editable ".[dev]"
+	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt --editable ".[dev,frameworks]"
+	$(LOWEST)/bin/pip install --quiet --no-deps "timm>=1.0"
 	touch $@
 
 etcd:

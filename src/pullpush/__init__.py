@@ -12,8 +12,10 @@ if TYPE_CHECKING:
     from pullpush.client import Client
     from pullpush.inspection.evaluator import evaluate_commits
     from pullpush.storage.model_file import save_model
+    from pullpush.worker.alone import load_worker_config
     from pullpush.worker.array_worker import ArrayWorker
-    from pullpush.worker.environment import load_worker_config
+    from pullpush.worker.integrations.lightning import LightningCallback as LightningCallback
+    from pullpush.worker.integrations.transformers import TrainerCallback as TrainerCallback
     from pullpush.worker.state import CarriedState
     from pullpush.worker.torch.loss import AdjustedLoss
     from pullpush.worker.torch.worker import Worker
@@ -35,6 +37,8 @@ __all__ = [
 ]
 
 atexit.register(record_exit)
+if "PULLPUSH_WORKER_INDEX" in os.environ:  # Now, because a script starts its process group before its Worker.
+    importlib.import_module("pullpush.worker.process_group").isolate_process_group()
 if CPU_VARIABLE in os.environ:  # Now, because a script moves its model before it constructs its Worker.
     importlib.import_module("pullpush.worker.torch.cpu_stand_in").redirect_cuda()
 
@@ -44,9 +48,11 @@ _MODULES = {
     "ArrayWorker": "worker.array_worker",
     "CarriedState": "worker.state",
     "Client": "client",
+    "LightningCallback": "worker.integrations.lightning",
+    "TrainerCallback": "worker.integrations.transformers",
     "Worker": "worker.torch.worker",
     "evaluate_commits": "inspection.evaluator",
-    "load_worker_config": "worker.environment",
+    "load_worker_config": "worker.alone",
     "save_model": "storage.model_file",
 }
 

@@ -70,6 +70,11 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     revision: Count | None = None
     revoked_workers: tuple[Annotated[int, Meta(ge=0)], ...] | None = None
 
+    @property
+    def total_steps(self) -> int:
+        """The length of a scheduler that counts optimizer steps."""
+        return self.rounds * self.local_steps
+
 
 class GateSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """The `[gate]` table: when the evaluations of a run reject its model. Accuracies are from 0 to 1."""

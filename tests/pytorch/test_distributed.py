@@ -13,6 +13,7 @@ from harness.torch_training import create_classifier, start_cluster
 from pullpush import Worker
 from pullpush.errors import ConfigError
 from pullpush.launcher.initial_model import write_initial_model
+from pullpush.launcher.topology import get_worker_environment
 
 RANK_SCRIPT = """
 import json, os, sys, torch
@@ -67,6 +68,29 @@ def test_script_that_starts_a_process_group_is_refused_with_the_cause_before_rou
     command = [sys.executable, "-c", "import torch; torch.distributed.init_process_group('gloo')"]
     with (
         start_cluster(tmp_path, create_classifier(), worker_count=2, rounds=1, local_steps=1) as cluster,
-        pytest.raises(ConfigError, match="remove init_process_group"),
+        pytest.raises(ConfigError, match="import pullpush before"),
     ):
         write_initial_model(cluster.config, command, None)
+
+
+def run_as_second_worker(tmp_path, script):
+    with start_cluster(tmp_path, create_classifier(), worker_count=2, rounds=1, local_steps=1) as cluster:
+        environment = get_worker_environment(cluster.config, 1, [0, 1]) | {"GLOO_SOCKET_IFNAME": "lo"}
+    return subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize("imports", ["pullpush, torch", "torch, pullpush"])
+def test_script_that_enables_distributed_training_by_world_size_gets_one_rank(tmp_path, imports):
+    script = f"""
+import os, {imports}
+os.environ.update(MASTER_ADDR="127.0.0.1", MASTER_PORT="0")
+for options in {{}}, dict(init_method="env://", rank=1, world_size=2):
+    torch.distributed.init_process_group("gloo", **options)
+    torch.distributed.barrier()
+    print(torch.distributed.get_rank(), torch.distributed.get_world_size(), *map(os.getenv, ["RANK", "WORLD_SIZE"]))
+    torch.distributed.destroy_process_group()
+torch.distributed.init_process_group("gloo", rank=0, world_size=4)
+"""
+    result = run_as_second_worker(tmp_path, script)
+    assert result.stdout.splitlines() == ["0 1 1 2"] * 2
+    assert "start it with `torchrun --standalone --nproc-per-node 4`" in result.stderr

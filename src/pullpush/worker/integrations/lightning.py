@@ -60,9 +60,9 @@ class LightningCallback(Callback):
         fit_loop = trainer.fit_loop
         self._epoch_count = fit_loop.max_epochs = max(fit_loop.max_epochs or 1, 1)
         fit_loop.min_epochs = fit_loop.epoch_loop.min_steps = None
-        fit_loop.epoch_loop.max_steps = run.rounds * run.local_steps
+        fit_loop.epoch_loop.max_steps = run.total_steps
         # Lightning computes this read-only property from the loader's length.
-        members = {"estimated_stepping_batches": run.rounds * run.local_steps}
+        members = {"estimated_stepping_batches": run.total_steps}
         self._patches.callback(setattr, trainer, "__class__", type(trainer))
         trainer.__class__ = type(type(trainer).__name__, (type(trainer),), members)
 
@@ -88,6 +88,13 @@ class LightningCallback(Callback):
             self._patches.enter_context(replace_attribute(loop, name, method, trainer, worker))
         _select_loader(trainer, worker)
         _begin_epoch(trainer, worker)
+
+    def on_train_batch_end(
+        self, trainer: Trainer, pl_module: LightningModule, outputs: Any, *_: Any, **__: Any
+    ) -> None:
+        """Reports the loss, which Lightning has divided for the accumulation."""
+        if self.worker and pl_module.automatic_optimization and outputs:
+            self.worker.log_metrics({"loss": outputs["loss"] * trainer.accumulate_grad_batches})
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         """Leaves the run."""
@@ -134,7 +141,8 @@ def _run_epoch(run: Callable[[Any], None], trainer: Trainer, worker: Worker, fet
     trainer.fit_loop.max_batches = math.inf
     if trainer.val_check_interval == 1.0 and isinstance(trainer.val_check_interval, float):
         trainer.val_check_batch = math.inf  # At the end of the epoch.
-    run(_Fetcher(worker))
+    trainer.fit_loop._data_fetcher = _Fetcher(worker)
+    run(trainer.fit_loop._data_fetcher)
 
 
 def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
@@ -142,7 +150,18 @@ def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worke
     advance(fetcher)
     if not worker.prepare_batch():
         trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
-        trainer.should_stop |= worker.round is None
+    if worker.round is None:
+        trainer.should_stop = True
+        _replace_last_checkpoints(trainer)
+
+
+def _replace_last_checkpoints(trainer: Trainer) -> None:
+    """Those of the last step were saved before the final model was committed, and Lightning saves a step only once."""
+    for callback in trainer.checkpoint_callbacks:
+        if isinstance(callback, callbacks.ModelCheckpoint) and callback._last_global_step_saved == trainer.global_step:
+            paths = {callback.last_model_path, "" if callback.monitor else callback.best_model_path}
+            for path in sorted(paths - {""}):
+                trainer.save_checkpoint(path, callback.save_weights_only)
 
 
 def _finish_epoch(finish: Callable[[], None], trainer: Trainer, worker: Worker) -> None:

@@ -50,7 +50,7 @@ class TrainerCallback(transformers.TrainerCallback):
                 raise ConfigError(f"{name} {reason}")
         run = load_worker_config(cluster_file).run
         self._epoch_count = 1 if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs)
-        arguments.max_steps = run.rounds * run.local_steps
+        arguments.max_steps = run.total_steps
         for name, method in ("set_initial_training_values", self._compute_limits), ("_run_epoch", self._run_epoch):
             self._patches.enter_context(replace_attribute(trainer, name, method))
 
@@ -70,6 +70,7 @@ class TrainerCallback(transformers.TrainerCallback):
         self.worker = Worker(objects["model"], objects["optimizer"], self._cluster_file, **options | self._options)
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
+        self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
         state.epoch = self.worker.begin_epoch() or 0
 
     def on_step_begin(
@@ -102,6 +103,12 @@ class TrainerCallback(transformers.TrainerCallback):
         """An epoch has no length in steps, so a checkpoint's `global_step` skips none."""
         return self._epoch_count, _UNLIMITED_STEP_COUNT, *compute(*arguments)[2:]
 
+    def _report_loss(self, train_batch: Callable[..., Any], *arguments: Any) -> Any:
+        assert self.worker is not None
+        loss = train_batch(*arguments)
+        self.worker.log_metrics({"loss": loss * self._trainer.args.gradient_accumulation_steps})
+        return loss
+
     def _run_epoch(self, run_epoch: Callable[..., None], **options: Any) -> None:
         worker = self.worker
         assert worker is not None
@@ -114,4 +121,7 @@ class TrainerCallback(transformers.TrainerCallback):
             "steps_in_epoch": _UNLIMITED_STEP_COUNT,
             "resume_from_checkpoint": None,
         }
-        run_epoch(**options)
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(worker)  # No callback hears of an exception.
+            run_epoch(**options)
+            stack.pop_all()

@@ -149,6 +149,7 @@ class LocalRound:
         self._rollback.discard_round_start()
         if current is None:
             self._schedule.ignore_calls(True)
+            self._schedule.ignore_calls(True)
             self._transfer.load_start()
             self._data.close()
             self._batch_norm.close()

@@ -112,24 +112,20 @@ class MovingAverages:
         self._followers = [follower for follower in self._followers if follower.is_average]
         model, *children = (getattr(part, "_orig_mod", part) for part in (self._model, *self._model.children()))
         children = [child for child in children if any(tensor.requires_grad for tensor in child.parameters())]
-        modules: list[Any] = find_instances(AveragedModel, Optimizer, *map(type, (model, *children)))
+        modules: list[Any] = find_instances(Optimizer, *map(type, (model, *children)))
         # A second network of the same architecture is no copy.
         groups = [
             group for part in modules if isinstance(part, Optimizer) for group in vars(part).get("param_groups", [])
         ]
         trained_ids = {id(tensor) for group in groups for tensor in group["params"] if tensor.requires_grad}
-        wrapped_ids = {
-            id(tensor) for part in modules if isinstance(part, AveragedModel) for tensor in part.parameters()
-        }
         # Among children of equal shapes, only the script's updates show which one is a copy's source.
         for sources in [model], children:
             known_ids = trained_ids | set(map(id, model.parameters()))
             known_ids |= {id(tensor) for follower in self._followers for tensor, _ in follower.pairs}
             for source, copy in itertools.product(sources, modules):
-                if type(copy) is type(source) and (ids := set(map(id, copy.parameters())) - known_ids):
-                    is_average = source is model and ids <= wrapped_ids
-                    if pairs := _pair_tensors(copy, source):
-                        self._followers.append(_Follower(pairs, is_average=is_average))
+                if type(copy) is type(source) and set(map(id, copy.parameters())) - known_ids:
+                    pairs = _pair_tensors(copy, source)
+                    self._followers += [_Follower(pairs, is_average=False)] if pairs else []
 
     def begin_round(self) -> None:
         """Call when the model holds the round's start."""

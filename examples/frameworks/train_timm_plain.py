@@ -1,0 +1,25 @@
+"""A scheduler of timm, stepped as in its train.py, without pullpush.
+
+python train_timm_plain.py
+"""
+
+import torch
+from timm.scheduler import create_scheduler_v2
+from torch import nn
+from torch.utils.data import DataLoader
+from toy_task import create_model, load_train_set, print_accuracy
+
+loader = DataLoader(load_train_set(), batch_size=32, shuffle=True)
+model = create_model()
+optimizer = torch.optim.SGD(model.parameters(), lr=0.05, momentum=0.9)
+scheduler, epoch_count = create_scheduler_v2(optimizer, "cosine", num_epochs=8, warmup_epochs=1)
+
+for epoch in range(epoch_count):
+    for batch_index, (inputs, labels) in enumerate(loader):
+        optimizer.zero_grad()
+        nn.functional.cross_entropy(model(inputs), labels).backward()
+        optimizer.step()
+        scheduler.step_update(epoch * len(loader) + batch_index + 1)
+    scheduler.step(epoch + 1)
+
+print_accuracy(model)

@@ -1,0 +1,122 @@
+"""Lightning's trainer as a worker."""
+
+import lightning
+import pytest
+import torch
+from lightning.pytorch import callbacks
+from torch import nn
+from torch.utils.data import DataLoader, TensorDataset
+
+from harness.torch_training import create_classifier, create_samples, read_state_dict, start_cluster
+from pullpush import ConfigError, LightningCallback
+
+ROUNDS, LOCAL_STEPS = 6, 4
+
+
+class Interruption(Exception):
+    pass
+
+
+class Classifier(lightning.LightningModule):
+    def __init__(self, interrupted_round=None):
+        super().__init__()
+        self.network = create_classifier()
+        self.interrupted_round = interrupted_round
+        self.batches, self.validated_weights = [], []
+
+    def training_step(self, batch):
+        worker = self.trainer.callbacks[0].worker
+        if worker and (worker.round.number, worker.step_count) == (self.interrupted_round, 2):
+            raise Interruption
+        rate = self.trainer.optimizers[0].param_groups[0]["lr"]
+        self.batches.append((worker and worker.round.number, self.current_epoch, rate, batch[0].sum().item()))
+        return nn.functional.cross_entropy(self.network(batch[0]), batch[1])
+
+    def validation_step(self, batch):
+        self.validated_weights.append(self.network[0].weight.clone())
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD(self.parameters(), 0.04, momentum=0.9)
+        return [optimizer], [torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0.25, self.trainer.max_epochs)]
+
+
+def fit(module, directory, cluster_file, *extra_callbacks, checkpoint=None, loader=None, **options):
+    own = LightningCallback(cluster_file, index=0) if cluster_file else LightningCallback()
+    options = {
+        "max_epochs": 3,
+        "accumulate_grad_batches": 2,
+        "gradient_clip_val": 1,
+        "num_sanity_val_steps": 0,
+    } | options
+    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False, "accelerator": "cpu"}
+    trainer = lightning.Trainer(default_root_dir=directory, callbacks=[own, *extra_callbacks], **quiet, **options)
+    dataset = TensorDataset(*create_samples(0, 80))  # Five batches, so the accumulation spans two passes.
+    trainer.fit(module, loader or DataLoader(dataset, 16, shuffle=True), DataLoader(dataset, 80), ckpt_path=checkpoint)
+
+
+@pytest.mark.parametrize("checkpoint_steps", [None, "epoch", 1])
+def test_restart_continues_the_epoch_the_rate_and_the_batches(tmp_path, checkpoint_steps):
+    def create_checkpointer():
+        steps = checkpoint_steps if checkpoint_steps == 1 else None
+        return callbacks.ModelCheckpoint(tmp_path, "newest", every_n_train_steps=steps, enable_version_counter=False)
+
+    first, second, last = Classifier(interrupted_round=4), Classifier(), Classifier()
+    checkpoint = checkpoint_steps and tmp_path / "newest.ckpt"
+    with start_cluster(tmp_path / "run", first, rounds=ROUNDS, local_steps=LOCAL_STEPS) as cluster:
+        with pytest.raises(Interruption):
+            fit(first, tmp_path, cluster.config.path, create_checkpointer())
+        fit(second, tmp_path, cluster.config.path, create_checkpointer(), checkpoint=checkpoint)
+        fit(last, tmp_path, cluster.config.path)
+        weights = [read_state_dict(cluster, number)["network.0.weight"] for number in (2, 4, 6)]
+    assert first.batches[-4:] == second.batches[:4]
+    assert [batch[:3] for batch in first.batches[:-4] + second.batches] == [
+        (number, (number - 1) // 2, pytest.approx(0.04 - 0.01 * ((number - 1) // 2)))
+        for number in range(1, ROUNDS + 1)
+        for _ in range(2 * LOCAL_STEPS)
+    ]
+    torch.testing.assert_close(first.validated_weights + second.validated_weights, weights, rtol=0, atol=0)
+    assert torch.equal(torch.load(tmp_path / "newest.ckpt")["state_dict"]["network.0.weight"], weights[-1])
+    assert not last.batches and torch.equal(last.network[0].weight, weights[-1])
+
+
+def test_manual_optimization_with_two_optimizers_and_mixed_precision(tmp_path):
+    class Manual(Classifier):
+        automatic_optimization = False
+
+        def training_step(self, batch):
+            self.zero_grad()
+            self.manual_backward(super().training_step(batch))
+            for part in (*self.optimizers(), self.lr_schedulers()):
+                part.step()
+
+        def configure_optimizers(self):
+            optimizers = [torch.optim.SGD(part.parameters(), 0.1) for part in (self.network[:3], self.network[3])]
+            steps = self.trainer.estimated_stepping_batches
+            return optimizers, [torch.optim.lr_scheduler.LinearLR(optimizers[0], 1, 0, steps)]
+
+    module = Manual()
+    with start_cluster(tmp_path / "run", module, rounds=2, local_steps=5) as cluster:
+        options = {"accumulate_grad_batches": 1, "gradient_clip_val": None, "precision": "bf16-mixed"}
+        fit(module, tmp_path, cluster.config.path, max_epochs=None, max_steps=3, **options)
+    assert [batch[2] for batch in module.batches] == pytest.approx([0.1 - 0.01 * step for step in range(10)])
+
+
+def test_without_a_run_the_trainer_keeps_its_own_epochs(tmp_path, capsys):
+    fit(module := Classifier(), tmp_path, None)
+    assert [batch[1] for batch in module.batches] == [0] * 5 + [1] * 5 + [2] * 5
+    assert "trains alone" in capsys.readouterr().err
+
+
+def test_what_would_differ_between_workers_is_refused_before_a_step(tmp_path):
+    loaders = [DataLoader(TensorDataset(*create_samples(0)))] * 2
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=1) as cluster:
+        for extra_callbacks, options, message in [
+            ([callbacks.EarlyStopping("loss")], {}, "EarlyStopping follows one worker's metric"),
+            ([callbacks.StochasticWeightAveraging(0.1)], {}, "replaces the scheduler"),
+            ([], {"max_time": {"hours": 1}}, "--finish-by"),
+            ([], {"limit_train_batches": 1}, "limit_train_batches"),
+            ([], {"loader": loaders}, "a collection of loaders"),
+        ]:
+            with pytest.raises(ConfigError, match=message):
+                fit(module := Classifier(), tmp_path, cluster.config.path, *extra_callbacks, **options)
+            assert not module.batches

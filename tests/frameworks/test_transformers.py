@@ -1,0 +1,83 @@
+"""The Trainer of Transformers as a worker."""
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+from transformers import EarlyStoppingCallback, Trainer, TrainingArguments
+
+from harness.torch_training import create_classifier, create_samples, read_state_dict, start_cluster
+from pullpush import ConfigError, TrainerCallback
+
+ROUNDS, LOCAL_STEPS = 6, 4
+
+
+class Interruption(Exception):
+    pass
+
+
+class Classifier(nn.Module):
+    def __init__(self, interrupted_round=None):
+        super().__init__()
+        self.network = create_classifier()
+        self.interrupted_round = interrupted_round
+        self.batches, self.validated_weights = [], []
+
+    def forward(self, inputs, labels):
+        worker, optimizer = self.get_parts()
+        if not self.training:
+            self.validated_weights.append(self.network[0].weight.clone())
+        elif worker and (worker.round.number, worker.step_count) == (self.interrupted_round, 2):
+            raise Interruption
+        else:
+            self.batches.append((worker and worker.round.number, optimizer.param_groups[0]["lr"], inputs.sum().item()))
+        return {"loss": nn.functional.cross_entropy(self.network(inputs), labels)}
+
+
+def train(model, directory, cluster_file, *callbacks, resumes=False, **options):
+    samples = [{"inputs": inputs, "labels": label} for inputs, label in zip(*create_samples(0, 40), strict=True)]
+    options |= {"eval_strategy": "epoch", "save_strategy": "epoch", "per_device_eval_batch_size": 40, "use_cpu": True}
+    options |= {"learning_rate": 0.024, "gradient_accumulation_steps": 2, "disable_tqdm": True, "report_to": "none"}
+    arguments = TrainingArguments(str(directory), num_train_epochs=3, **options)
+    trainer = Trainer(model, arguments, train_dataset=samples, eval_dataset=samples, callbacks=list(callbacks))
+    callback = TrainerCallback(trainer, cluster_file, index=0) if cluster_file else TrainerCallback(trainer)
+    trainer.add_callback(callback)
+    model.get_parts = lambda: (callback.worker, trainer.optimizer)
+    trainer.train(resumes)
+    return trainer
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_restart_continues_the_epoch_the_rate_and_the_batches(tmp_path, resumes):
+    first, second, last = Classifier(interrupted_round=4), Classifier(), Classifier()
+    with start_cluster(tmp_path / "run", first, rounds=ROUNDS, local_steps=LOCAL_STEPS) as cluster:
+        with pytest.raises(Interruption):
+            train(first, tmp_path, cluster.config.path)
+        trainer = train(second, tmp_path, cluster.config.path, resumes=resumes)
+        train(last, tmp_path, cluster.config.path)
+        weights = [read_state_dict(cluster, number)["network.0.weight"] for number in (2, 4, 6)]
+    assert first.batches[-4:] == second.batches[:4]
+    assert [batch[:2] for batch in first.batches[:-4] + second.batches] == [
+        (step // LOCAL_STEPS + 1, pytest.approx(0.024 - 0.001 * step)) for step in range(24) for _ in range(2)
+    ]
+    torch.testing.assert_close(first.validated_weights + second.validated_weights, weights, rtol=0, atol=0)
+    saved = safetensors.torch.load_file(tmp_path / f"checkpoint-{trainer.state.global_step}" / "model.safetensors")
+    assert torch.equal(saved["network.0.weight"], weights[-1]) and trainer.state.epoch == 3
+    assert not last.batches and torch.equal(last.network[0].weight, weights[-1])
+
+
+def test_without_a_run_the_trainer_keeps_its_own_epochs(tmp_path, capsys):
+    train(model := Classifier(), tmp_path, None)
+    assert len(model.batches) == 15 and "trains alone" in capsys.readouterr().err
+
+
+def test_what_follows_one_workers_metric_is_refused_before_a_step(tmp_path):
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=1) as cluster:
+        for callbacks, options, message in [
+            ([EarlyStoppingCallback()], {"metric_for_best_model": "loss"}, "EarlyStoppingCallback follows"),
+            ([], {"load_best_model_at_end": True}, "load_best_model_at_end would replace"),
+            ([], {"lr_scheduler_type": "reduce_lr_on_plateau"}, "ReduceLROnPlateau follows"),
+        ]:
+            with pytest.raises(ConfigError, match=message):
+                train(model := Classifier(), tmp_path, cluster.config.path, *callbacks, **options)
+            assert not model.batches

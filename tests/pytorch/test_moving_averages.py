@@ -1,0 +1,114 @@
+"""A script's moving average follows the committed models, and not one worker's steps."""
+
+import copy
+
+import pytest
+import torch
+from torch import nn
+from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
+
+from harness.torch_training import PLAIN_AVERAGE, read_state_dict, run_workers, start_cluster
+from pullpush import ConfigError, Worker
+
+ROUNDS, LOCAL_STEPS, DECAY = 4, 10, 0.95
+
+
+def create_model():
+    return nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8))
+
+
+@torch.no_grad()
+def interpolate(averages, sources):
+    for average, source in zip(averages, sources, strict=True):
+        average.lerp_(source, 1 - DECAY)
+
+
+def take_step(model, optimizer, index):
+    """The workers have opposite targets, so that each local model leaves the committed one."""
+    optimizer.zero_grad()
+    (model(torch.eye(8)) - (3 * index - 1) * torch.eye(8)).square().sum().backward()
+    optimizer.step()
+
+
+def compute_expected_average(cluster, name, first_round):
+    expected = read_state_dict(cluster, first_round)[name]
+    for number in range(first_round + 1, ROUNDS + 1):
+        expected = read_state_dict(cluster, number)[name].lerp(expected, DECAY**LOCAL_STEPS)
+    return expected
+
+
+def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alone(tmp_path):
+    def train_worker(index):
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.02)
+        wrapped = AveragedModel(model, multi_avg_fn=get_ema_multi_avg_fn(DECAY))
+        wrapped.update_parameters(model)
+        manual, early, snapshot = (copy.deepcopy(model) for _ in range(3))
+        teacher = AveragedModel(model).module  # As from an earlier experiment in this process.
+        child, tensors = copy.deepcopy(model[1]), [parameter.detach().clone() for parameter in model.parameters()]
+        teacher_weight = teacher[1].weight.clone()
+        with Worker(model, optimizer, cluster.config.path, index=index, moving_averages=[(tensors, model)]) as worker:
+            for _ in worker.iterate([None]):
+                interpolate(early.parameters(), model.parameters())
+                take_step(model, optimizer, index)
+                wrapped.update_parameters(model)
+                for average, source in (manual.parameters(), model), (child.parameters(), model[1]), (tensors, model):
+                    interpolate(average, source.parameters())
+                snapshot.load_state_dict(model.state_dict())
+                local_weight = model[1].weight.clone()
+        assert torch.equal(teacher[1].weight, teacher_weight) and torch.equal(snapshot[1].weight, local_weight)
+        return [tensors[2]], [wrapped.module[1].weight, manual[1].weight, child.weight], early[1].weight
+
+    run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
+    with start_cluster(tmp_path, create_model(), **run) as cluster:
+        for known, found, early in run_workers(train_worker, 2):
+            # Its first update has no effect, since it then equals the model, and so cannot be measured.
+            torch.testing.assert_close(early, found[0], atol=2e-3, rtol=0)
+            for first_round, weights in enumerate([known, found]):  # A found average starts at its first commit.
+                for weight in weights:
+                    expected = compute_expected_average(cluster, "1.weight", first_round)
+                    torch.testing.assert_close(weight.detach(), expected, atol=1e-4, rtol=0)
+
+
+def test_average_recovers_from_a_divergence_and_starts_from_the_commit_after_a_restart(tmp_path):
+    with start_cluster(tmp_path, create_model(), rounds=ROUNDS, local_steps=LOCAL_STEPS) as cluster:
+        for last_round in 1, ROUNDS:
+            model = create_model()
+            optimizer = torch.optim.SGD(model.parameters(), 0.02)
+            average = AveragedModel(model, multi_avg_fn=get_ema_multi_avg_fn(DECAY))
+            average.update_parameters(model)
+            failures = [(3, 9)]
+            with Worker(model, optimizer, cluster.config.path, index=0, moving_averages={average: model}) as worker:
+                for _ in worker.iterate([None]):
+                    if worker.round.number > last_round:
+                        break
+                    if (worker.round.number, worker.step_count) == (2, 0):
+                        assert torch.equal(average.module[1].weight, read_state_dict(cluster, 1)["1.weight"])
+                    if (worker.round.number, worker.step_count) in failures:
+                        model[1].weight.data.fill_(failures.clear() or torch.nan)
+                    take_step(model, optimizer, 0)
+                    average.update_parameters(model)
+    assert not failures and average.module[1].weight.isfinite().all()
+
+
+def test_frozen_average_inside_the_model_is_synchronized_if_declared():
+    model = nn.ModuleDict({"online": nn.Linear(8, 8), "average": nn.Linear(8, 8).requires_grad_(False)})
+    optimizer = torch.optim.SGD(model.online.parameters(), 0.02)
+
+    def train(**options):
+        with Worker(model, optimizer, **options) as worker:
+            for _ in worker.iterate([None]):
+                if worker.round.number > 1:
+                    return worker.array_worker.layout
+                take_step(model.online, optimizer, 0)
+                interpolate(model.average.parameters(), model.online.parameters())
+
+    layout = train(moving_averages={model.average: model.online})
+    assert [spec.name for spec in layout.get_specs("buffer")] == ["average.weight", "average.bias"]
+    nn.init.zeros_(model.average.weight)
+    with pytest.raises(ConfigError, match=r"moving_averages=\{module: source\}"):
+        train()
+    with pytest.raises(ConfigError, match="does not have the names and shapes"):
+        train(moving_averages={nn.Linear(8, 4): model.online})
+    with pytest.raises(ConfigError, match="is not a part of the model"):
+        train(moving_averages={model.average: nn.Linear(8, 8)})
