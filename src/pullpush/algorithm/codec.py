@@ -182,55 +182,59 @@ def _quantize_to_peak(values: Floats, bits: int, dither: Floats, seed: int, scal
         _pack_block(levels, bits, block, codes)
 
 
-@compile_kernel()
-def _quantize_to_fit(values: Floats, bits: int, scales: Floats, codes: Bytes) -> None:
-    """Quantizes to 3 or 4 bits with a step that fits each block, and leaves the error in `values`. Zero stays zero.
+@compile_block_function
+def fit_block(source: Floats, bits: int, block: int, levels: Floats, scales: Floats, codes: Bytes) -> None:
+    """Quantizes one block to 3 or 4 bits, and leaves the error in `source`. `levels` is scratch of the same length.
 
-    There is one more negative level than positive ones, so the scale takes the sign that gives it to the peak.
+    There is one more negative level than positive ones, so the scale takes the sign that gives it to the peak. Zero
+    stays zero.
     """
     lowest_level = -np.float32(1 << (bits - 1))
     highest_level = -lowest_level - np.float32(1)
-    levels = np.empty(BLOCK_SIZE, np.float32)
-    scratch = np.empty(1, np.float32)
-    for block in range(len(scales)):
-        source = values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        peak = _find_peak(source, scratch)
-        if not _MIN_MAGNITUDE < abs(peak) < np.inf:
-            scales[block] = np.float32(0) * peak  # NaN if the peak is not finite.
-            levels[:] = 0
-            _pack_block(levels, bits, block, codes)
-            continue
-
-        # The sums are of values relative to the peak, so that no power overflows.
-        inverse_peak = np.float32(1) / peak
-        peak_level = lowest_level
-        if bits == 3:
-            square_sum = cube_sum = np.int32(0)
-            for j in range(BLOCK_SIZE):
-                magnitude = abs(source[j] * inverse_peak)
-                square_sum = _add_fixed_point(square_sum, magnitude * magnitude)
-                cube_sum = _add_fixed_point(cube_sum, magnitude * magnitude * magnitude)
-            peak_level = min(np.float32(-square_sum / (_STEP_FACTOR * cube_sum)), lowest_level)
-
-        square_sum = product_sum = level_square_sum = np.int32(0)
-        for j in range(BLOCK_SIZE):
-            unrounded = source[j] * inverse_peak * peak_level
-            level = np.rint(unrounded)
-            level = level if level > lowest_level else lowest_level
-            level = level if level < highest_level else highest_level
-            levels[j] = level
-            square_sum = _add_fixed_point(square_sum, unrounded * unrounded)
-            product_sum = _add_fixed_point(product_sum, level * unrounded)
-            level_square_sum = _add_fixed_point(level_square_sum, level * level)
-
-        # The least-squares scale shrinks the block, which delays a part of every update. The first of these factors
-        # makes the error orthogonal to the block.
-        factor = min(square_sum / product_sum, _MAX_SCALE_GROWTH * product_sum / level_square_sum)
-        scale = peak / peak_level * np.float32(factor)
-        scales[block] = scale
-        for j in range(BLOCK_SIZE):
-            source[j] -= levels[j] * scale
+    peak = _find_peak(source, levels)
+    if not _MIN_MAGNITUDE < abs(peak) < np.inf:
+        scales[block] = np.float32(0) * peak  # NaN if the peak is not finite.
+        levels[:] = 0
         _pack_block(levels, bits, block, codes)
+        return
+
+    # The sums are of values relative to the peak, so that no power overflows.
+    inverse_peak = np.float32(1) / peak
+    peak_level = lowest_level
+    if bits == 3:
+        square_sum = cube_sum = np.int32(0)
+        for j in range(BLOCK_SIZE):
+            magnitude = abs(source[j] * inverse_peak)
+            square_sum = _add_fixed_point(square_sum, magnitude * magnitude)
+            cube_sum = _add_fixed_point(cube_sum, magnitude * magnitude * magnitude)
+        peak_level = min(np.float32(-square_sum / (_STEP_FACTOR * cube_sum)), lowest_level)
+
+    square_sum = product_sum = level_square_sum = np.int32(0)
+    for j in range(BLOCK_SIZE):
+        unrounded = source[j] * inverse_peak * peak_level
+        level = np.rint(unrounded)
+        level = level if level > lowest_level else lowest_level
+        level = level if level < highest_level else highest_level
+        levels[j] = level
+        square_sum = _add_fixed_point(square_sum, unrounded * unrounded)
+        product_sum = _add_fixed_point(product_sum, level * unrounded)
+        level_square_sum = _add_fixed_point(level_square_sum, level * level)
+
+    # The least-squares scale shrinks the block, which delays a part of every update. The first of these factors
+    # makes the error orthogonal to the block.
+    factor = min(square_sum / product_sum, _MAX_SCALE_GROWTH * product_sum / level_square_sum)
+    scale = peak / peak_level * np.float32(factor)
+    scales[block] = scale
+    for j in range(BLOCK_SIZE):
+        source[j] -= levels[j] * scale
+    _pack_block(levels, bits, block, codes)
+
+
+@compile_kernel()
+def _quantize_to_fit(values: Floats, bits: int, scales: Floats, codes: Bytes) -> None:
+    levels = np.empty(BLOCK_SIZE, np.float32)
+    for block in range(len(scales)):
+        fit_block(values[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE], bits, block, levels, scales, codes)
 
 
 def encode(
@@ -247,7 +251,14 @@ def encode(
     `dither_seed` is given.
     """
     payload = np.empty(get_encoded_size(len(values), bits), np.uint8) if output is None else output
-    Encoded(payload, len(values), bits).encode_blocks(0, values, quantizer, dither_seed)
+    floats, codes = split_payload(payload, len(values), bits)
+    if bits == 32:
+        floats[:] = values
+        values[:] = 0
+    elif bits < 8 and quantizer == "fitted":
+        _quantize_to_fit(values, bits, floats, codes)
+    else:
+        _quantize_to_peak(values, bits, _NO_DITHER if dither_seed is None else _DITHER, dither_seed or 0, floats, codes)
     return payload
 
 
@@ -258,7 +269,7 @@ def decode(payload: Bytes, bits: int, output: Floats) -> Floats:
 
 
 class Encoded:
-    """A payload whose blocks are read or written a few at a time, so that no full float32 copy is needed."""
+    """A payload whose blocks are read a few at a time, so that no full float32 copy is needed."""
 
     def __init__(self, payload: Bytes, value_count: int, bits: int) -> None:
         self._bits = bits
@@ -267,21 +278,6 @@ class Encoded:
     def decode_blocks(self, first_block: int, output: Floats) -> None:
         """Fills `output` with the values from `first_block` on."""
         _decode_values(self._floats, self._codes, self._bits, first_block, output)
-
-    def encode_blocks(
-        self, first_block: int, values: Floats, quantizer: Quantizer, dither_seed: int | None = None
-    ) -> None:
-        """Like `encode`, for the blocks from `first_block` on."""
-        float_section, codes = self.get_sections(slice(first_block, first_block + len(values) // BLOCK_SIZE))
-        floats = float_section.view(np.float32)
-        if self._bits == 32:
-            floats[:] = values
-            values[:] = 0
-        elif self._bits < 8 and quantizer == "fitted":
-            _quantize_to_fit(values, self._bits, floats, codes)
-        else:
-            dither = _NO_DITHER if dither_seed is None else _DITHER
-            _quantize_to_peak(values, self._bits, dither, dither_seed or 0, floats, codes)
 
     def get_sections(self, blocks: slice) -> tuple[Bytes, Bytes]:
         """Returns views of the float32 section and the codes of `blocks`. Concatenated, they are a payload of those."""

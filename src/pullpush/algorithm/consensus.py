@@ -13,8 +13,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.codec import Encoded, get_encoded_size, list_segments
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
+from pullpush.algorithm.codec import encode, fit_block, get_encoded_size, split_payload
+from pullpush.algorithm.kernels import (
+    BLOCK_SIZE,
+    Bytes,
+    Doubles,
+    Floats,
+    Indices,
+    compile_block_function,
+    compile_kernel,
+    create_aligned_zeros,
+)
 from pullpush.algorithm.settings import ResolvedSettings
 
 # The drift correction divides by one round's learning rate and is multiplied by a later round's, so it amplifies any
@@ -27,15 +36,29 @@ _MAX_UPDATE_RATIO = 30
 """The distance from the aggregate beyond which an update has diverged, in spreads and in norms of the aggregate."""
 
 
+@compile_block_function
+def _add_block_difference(local: Floats, start: Floats, factors: Floats, block: int, total: Floats) -> None:
+    """Multiplies one block of `total` by its factor, and adds `local - start`."""
+    first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
+    y, s, t = local[first:last], start[first:last], total[first:last]
+    factor = factors[block]
+    for j in range(BLOCK_SIZE):
+        t[j] = factor * t[j] + (y[j] - s[j])
+
+
 @compile_kernel()
 def _add_difference(local: Floats, start: Floats, factors: Floats, total: Floats) -> None:
-    """Multiplies each block of `total` by its factor, and adds `local - start`."""
     for block in range(len(factors)):
-        first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
-        y, s, t = local[first:last], start[first:last], total[first:last]
-        factor = factors[block]
-        for j in range(BLOCK_SIZE):
-            t[j] = factor * t[j] + (y[j] - s[j])
+        _add_block_difference(local, start, factors, block, total)
+
+
+@compile_kernel()
+def _fit_difference(local: Floats, start: Floats, factors: Floats, total: Floats, scales: Floats, codes: Bytes) -> None:
+    """Also encodes each block in 4 bits, which overlaps the next block's loads and saves a third of the time."""
+    levels = np.empty(BLOCK_SIZE, np.float32)
+    for block in range(len(factors)):
+        _add_block_difference(local, start, factors, block, total)
+        fit_block(total[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE], 4, block, levels, scales, codes)
 
 
 @compile_kernel(reassociate=True)
@@ -87,7 +110,7 @@ class ConsensusState:
         self.gain_factor = gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
-        self.start, self.local, self.correction, self._residual = (np.zeros(size, np.float32) for _ in range(4))
+        self.start, self.local, self.correction, self._residual = (create_aligned_zeros(size) for _ in range(4))
         self._block_gains = np.zeros(len(block_tensors), np.float32)
         self._residual_factors = np.ones(len(block_tensors), np.float32)
         # Per block, the learning rate summed over H steps: in the previous round, and its decaying maximum.
@@ -133,14 +156,13 @@ class ConsensusState:
         """Returns the payload of `local - start` in `blocks`, with error feedback."""
         local, start, residual = (array[get_value_range(blocks)] for array in (self.local, self.start, self._residual))
         factors = self._residual_factors[blocks]
-        bits = self._settings.upload_bits
+        bits, quantizer = self._settings.upload_bits, self._settings.quantizer
         payload = np.empty(get_encoded_size(len(local), bits), np.uint8) if output is None else output
-        encoded = Encoded(payload, len(local), bits)
-        for segment in list_segments(len(local)):
-            values = get_value_range(segment)
-            _add_difference(local[values], start[values], factors[segment], residual[values])
-            encoded.encode_blocks(segment.start, residual[values], self._settings.quantizer)
-        return payload
+        if bits == 4 and quantizer == "fitted":
+            _fit_difference(local, start, factors, residual, *split_payload(payload, len(local), bits))
+            return payload
+        _add_difference(local, start, factors, residual)
+        return encode(residual, bits, quantizer, output=payload)
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
