@@ -78,6 +78,22 @@ def test_files_hold_the_last_two_rounds_also_across_a_restart(tmp_path, round_co
     assert actual == [round_count, round_count, round_count - 1, 0]
 
 
+def test_correction_is_stored_after_a_load_once_in_each_period_and_on_closing(tmp_path):
+    correction = np.zeros(VALUE_COUNT, np.float32)
+    files = CorrectionFiles(tmp_path, "run", 0, correction)
+    stored_rounds = []
+    for round_number in range(1, 13):
+        correction[:] = round_number
+        if round_number == 10:
+            files.load_correction(round_number)
+        else:
+            files.record_round(round_number)
+        stored_rounds.append(load_round(tmp_path, round_number))
+    assert stored_rounds == [1] * 7 + [8, 8, 1, 11, 11]
+    files.close()
+    assert load_round(tmp_path, 12) == 12
+
+
 @pytest.mark.parametrize("size", [0, 3, 1000])
 def test_interrupted_write_leaves_the_previous_round(tmp_path, size):
     save_rounds(tmp_path, [1, 2])

@@ -10,10 +10,15 @@ from pullpush.algorithm.consensus import get_value_range
 from pullpush.algorithm.kernels import Bytes, Floats
 
 COPY_INTERVAL = 8
-"""Rounds between copies to an aggregator, which add a quarter to the upload. See journal/correction-copies.md."""
+"""Rounds between a worker's copies, which add a quarter to its upload. See journal/correction-copies.md."""
 ROUND_SIZE = 8
 _BITS = 8
 _DIGEST_SIZE = 32
+
+
+def get_copy_period(round_number: int, worker_index: int) -> int:
+    """The periods of the workers are staggered, so that each round carries the same number of copies."""
+    return (round_number + worker_index) // COPY_INTERVAL
 
 
 def get_copy_size(value_count: int) -> int:

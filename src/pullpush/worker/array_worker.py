@@ -79,6 +79,7 @@ class ArrayWorker:
 
     audit: AuditLink | None = None
     """Present in an audited run."""
+    _correction_files: CorrectionFiles | None = None
 
     @record_wait("idle")
     def __init__(
@@ -149,6 +150,8 @@ class ArrayWorker:
 
     def close(self) -> None:
         """Leaves the run. The others continue without this worker."""
+        if self._correction_files:
+            self._correction_files.close()
         self._thread.close(self._connection.transport.close if hasattr(self, "_connection") else None)
         record_phase("closed")
 
@@ -287,7 +290,7 @@ class ArrayWorker:
                 if self._correction_files:
                     self._correction_files.load_correction(verified_round)
             elif self._correction_files and self.algorithm.drift_gain:
-                self._correction_files.save_correction(current.number)
+                self._correction_files.record_round(current.number)
             return Outcome(True)
         self._send_report(WorkerReport("verified", verified_round, discarded_seconds=train_seconds))
         return Outcome(False, refusal or "late")
@@ -319,7 +322,6 @@ class ArrayWorker:
         self._set_arrays(RoundArrays(self._committed.state, self._consensus, self.algorithm))
 
         directory, run_id = select_worker_state_directory(self.config), reply.manifest.run_id
-        self._correction_files: CorrectionFiles | None = None
         if self.algorithm.rule == "audited":  # An auditor could not rebuild a correction that came from an 8-bit copy.
             store = StateStore(directory / "states" / get_worker_name(self.index), run_id)
             self.audit = AuditLink(self._thread, self._connection, store)

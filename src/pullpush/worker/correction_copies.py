@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Iterator
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import TRANSIENT_ERRORS, LoopThread, gather_all
 from pullpush.protocol import routes
-from pullpush.protocol.correction_copy import COPY_INTERVAL
+from pullpush.protocol.correction_copy import COPY_INTERVAL, get_copy_period
 from pullpush.transport.streams import Stream
 from pullpush.worker.connection import Connection
 
@@ -27,7 +27,8 @@ class CorrectionCopies:
 
     def is_upload_due(self, round_number: int) -> bool:
         """Returns True once in each period of COPY_INTERVAL rounds, and again after a failed upload."""
-        return self._get_period(round_number) != self._stored_period and (self._upload is None or self._upload.done())
+        period = get_copy_period(round_number, self._connection.index)
+        return period != self._stored_period and (self._upload is None or self._upload.done())
 
     def start_upload(self, round_number: int, pieces: list[Bytes]) -> None:
         """Uploads an encoded correction in the background."""
@@ -42,10 +43,6 @@ class CorrectionCopies:
             for round_number, name in sorted(zip(round_numbers, names, strict=True), reverse=True):
                 if round_number in rounds and (content := self._thread.run(self._fetch_copy(name))) is not None:
                     yield content
-
-    def _get_period(self, round_number: int) -> int:
-        """The periods of the workers are staggered, so that each round carries the same number of copies."""
-        return (round_number + self._connection.index) // COPY_INTERVAL
 
     async def _upload_copy(self, round_number: int, pieces: list[Bytes]) -> None:
         async def iterate_pieces() -> AsyncIterator[Bytes]:
@@ -66,7 +63,7 @@ class CorrectionCopies:
             self._failure_count += 1
             if self._failure_count % len(names):  # A full disk must not cost an upload in every round.
                 return
-        self._stored_period = self._get_period(round_number)
+        self._stored_period = get_copy_period(round_number, connection.index)
 
     async def _fetch_round_number(self, name: str) -> int:
         """Returns 0 if the aggregator has no copy or does not answer."""

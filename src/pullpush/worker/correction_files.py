@@ -1,7 +1,7 @@
 """Keeps a worker's drift correction across restarts. See journal/accuracy-17-late-restart.md.
 
-Two files are overwritten in turn, so a kill during a write leaves the previous round's. They are not synced: a
-correction is only an estimate, and the kernel then writes a file back once for many short rounds.
+Two files are overwritten in turn, so a kill during a write leaves the previous one. They are not synced: a
+correction is only an estimate, and one that is COPY_INTERVAL rounds old serves as well as the last round's.
 """
 
 import contextlib
@@ -18,6 +18,7 @@ from pullpush.protocol.correction_copy import (
     ROUND_SIZE,
     decode_correction,
     encode_correction,
+    get_copy_period,
     parse_copy_round,
 )
 from pullpush.worker.correction_copies import CorrectionCopies
@@ -40,6 +41,9 @@ class CorrectionFiles:
         self._run_id = run_id
         self._correction = correction
         self._copies = copies
+        self._index = index
+        self._saved_period: int | None = None
+        self._unsaved_round: int | None = None
         self._has_warned = False
         with contextlib.suppress(OSError):  # `save_correction` reports it.
             directory.mkdir(parents=True, exist_ok=True)
@@ -64,6 +68,7 @@ class CorrectionFiles:
 
         Sets its file aside until the next save: a correction on which the script diverges would end every restart.
         """
+        self._saved_period = self._unsaved_round = None
         with contextlib.suppress(OSError):
             self._loaded_path.unlink()
         round_numbers = [parse_copy_round(_read_file(path, ROUND_SIZE).tobytes()) for path in self._paths]
@@ -75,8 +80,22 @@ class CorrectionFiles:
                 return round_number
         return 0
 
+    def record_round(self, round_number: int) -> None:
+        """Notes that the correction has absorbed that round. Stores it after a load, and then once in each period."""
+        self._unsaved_round = round_number
+        is_upload_due = self._copies and self._copies.is_upload_due(round_number)
+        if is_upload_due or get_copy_period(round_number, self._index) != self._saved_period:
+            self.save_correction(round_number)
+
+    def close(self) -> None:
+        """Stores the correction on this host, unless the newest file has it."""
+        self._copies = None
+        if self._unsaved_round is not None:
+            self.save_correction(self._unsaved_round)
+
     def save_correction(self, round_number: int) -> None:
         """Stores the correction, which has absorbed the aggregate of `round_number`."""
+        self._saved_period, self._unsaved_round = get_copy_period(round_number, self._index), None
         with contextlib.suppress(OSError):
             self._loaded_path.replace(self._paths[1])
         pieces: Iterable[Bytes] = encode_correction(self._correction, self._run_id, round_number)
@@ -88,6 +107,7 @@ class CorrectionFiles:
 
     def remove_files(self) -> None:
         """Deletes all files on this host."""
+        self._saved_period = self._unsaved_round = None
         for path in (*self._paths, self._loaded_path):
             with contextlib.suppress(OSError):
                 path.unlink()
