@@ -114,7 +114,7 @@ class FleetBatchNorm:
         It keeps the buffers close to the local model, for the caller's validation.
         """
         progress = self._progress
-        self.layers.averages.add_batch(is_decaying=not self.may_undo_steps)
+        self.layers.finish_batch(is_decaying=not self.may_undo_steps)
         if self._update_frozen_layers():
             self._load_coefficients()
         progress.skipped_batch_count = 0 if has_stepped else progress.skipped_batch_count + 1
@@ -176,8 +176,7 @@ class FleetBatchNorm:
         """See `StateHolder`."""
         history = self._read_layer_history()
         import_fields(self._list_state_parts(history), state, resizable_names={"rate_factor.peak_rates"})
-        self.layers.averages.recent_moments.copy_(torch.from_numpy(history.recent_moments))
-        self.layers.averages.sums.copy_(torch.from_numpy(history.sums))
+        self.layers.averages.load_history(torch.from_numpy(history.recent_moments), torch.from_numpy(history.sums))
         self.layers.load_value_counts(history.value_counts)
 
     def close(self) -> None:
@@ -281,7 +280,7 @@ class FleetBatchNorm:
         if not self.statistics.lacks_offsets.any():
             return False
         is_waiting = self._find_layers_without_offsets() & [layer.training for layer in self.layers.modules]
-        if not is_waiting.any():
+        if not (is_waiting & self.layers.averages.may_have_call).any():
             return False
         call_counts = np.array([part[0] for part in self.layers.channels.split_layers(self._read_moments()[1])])
         value_counts = (call_counts * self.layers.read_value_counts())[is_waiting & (call_counts > 0)]

@@ -31,12 +31,25 @@ class BatchAverages:
         """Of each layer's last batches, newest first, including outliers."""
         self.sums = template.new_zeros(5, len(template))
         """The weighted means, the weighted variances, the weights, and all forward calls and batches."""
+        self.may_have_call = np.zeros(len(normalizers), np.bool_)
+        """By layer: False only if `sums` has no call of it. Reading it waits for no device."""
+        self._count_versions = [part.batch_count._version for part in normalizers]
+        self._has_one_device = all(part.mean.device == template.device for part in normalizers)
 
     def add_batch(self, is_decaying: bool = True) -> None:
         """Takes what the normalizers have seen since the last call. Unless `is_decaying`, batches weigh the same."""
         tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in self._normalizers]
-        pending = torch.cat([tensor.to(self.sums.device) for tensor in tensors]).view(3, -1)
+        counts = tensors[-len(self._normalizers) :]
+        eager_counts = [part.eager_batch_count for part in self._normalizers]
+        # A compiled call runs no Python, but raises the version of the count that it changes.
+        self.may_have_call |= np.array(eager_counts) + [count._version for count in counts] > self._count_versions
+        torch._foreach_add_(counts, eager_counts)
+        is_local = self._has_one_device
+        pending = torch.cat(tensors if is_local else [tensor.to(self.sums.device) for tensor in tensors]).view(3, -1)
         torch._foreach_zero_(tensors)
+        self._count_versions = [count._version for count in counts]
+        for normalizer in self._normalizers:
+            normalizer.eager_batch_count = 0
         weights = 1 - (1 - self._normalizers[0].averaging_rate) ** pending[2]
         moments = pending[:2] / weights  # NaN for a layer that has not been called
         is_valid, is_typical = self._judge_batch(moments)
@@ -67,6 +80,14 @@ class BatchAverages:
         self.sums.zero_()
         for normalizer in self._normalizers:
             normalizer.reset_averages()
+        self.may_have_call[:] = False
+        self._count_versions = [part.batch_count._version for part in self._normalizers]
+
+    def load_history(self, recent_moments: Tensor, sums: Tensor) -> None:
+        """Replaces the attributes of these names."""
+        self.recent_moments.copy_(recent_moments)
+        self.sums.copy_(sums)
+        self.may_have_call[:] = True
 
     def _judge_batch(self, moments: Tensor) -> tuple[Tensor, Tensor]:
         """Returns the channels of the layers whose moments are finite, and of those in which they are no outlier."""

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Sequence
 from contextlib import ExitStack
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -13,6 +13,7 @@ from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.batch_norm_averages import BatchAverages
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
+from pullpush.worker.torch.joined_factors import LayerJoin
 from pullpush.worker.torch.normalizer import Normalizer
 
 MIN_TRACKED_BATCH_COUNT = 20
@@ -32,6 +33,7 @@ class RedirectedLayers:
         self._redirected_ids: list[int] = []
         self.normalizers = self._create_normalizers()
         self.averages = BatchAverages(self.channels, self.normalizers)
+        self._join: LayerJoin | None = None
 
     def redirect(self) -> None:
         """Call before each round. The script may have moved, cast or replaced the layers since the last one."""
@@ -47,9 +49,9 @@ class RedirectedLayers:
         previous, value_counts = self.averages, self.read_value_counts()
         self.normalizers = self._create_normalizers()
         self.averages = BatchAverages(self.channels, self.normalizers)
-        self.averages.recent_moments.copy_(previous.recent_moments)
-        self.averages.sums.copy_(previous.sums)
+        self.averages.load_history(previous.recent_moments, previous.sums)
         self.load_value_counts(value_counts)
+        self._join = _join_layers(self.normalizers)
         handlers = {layer: part.normalize for layer, part in zip(self.modules, self.normalizers, strict=True)}
         self._redirection.enter_context(redirect_calls(self._model, handlers))
 
@@ -69,20 +71,31 @@ class RedirectedLayers:
 
     def store_buffers(self, values: Doubles) -> Mask:
         """Returns the layers that it has written: those whose values are all finite in their dtype."""
-        is_stored = []
-        for buffers, part in zip(self.get_buffers(), self.channels.split_layers(values), strict=True):
-            is_stored.append(bool((np.abs(part) <= torch.finfo(buffers[0].dtype).max).all()))
-            if is_stored[-1]:
-                for buffer, row in zip(buffers, torch.from_numpy(part), strict=True):
-                    buffer.copy_(row)
-        return np.array(is_stored)
+        buffers = self.get_buffers()
+        limits = np.array([torch.finfo(mean.dtype).max for mean, _ in buffers])[self.channels.layer_indices]
+        is_stored: Mask = ~self.channels.find_layers(~(np.abs(values).max(axis=0) <= limits))
+        if indices := np.flatnonzero(is_stored).tolist():
+            rows = [row.split(self.channels.counts) for row in self._move_rows(values)]
+            targets = [buffer for index in indices for buffer in buffers[index]]
+            torch._foreach_copy_(targets, [row[index] for index in indices for row in rows])
+        return is_stored
 
     def load_coefficients(self, coefficients: Doubles, averaging_rate: float) -> None:
         """Takes a result of `FleetStatistics.compute_coefficients`."""
-        parts = torch.from_numpy(coefficients).split(self.channels.counts, dim=1)
-        for normalizer, part in zip(self.normalizers, parts, strict=True):
-            torch._foreach_copy_(normalizer.coefficients, part.unbind())
+        rows = self._move_rows(coefficients)
+        targets = [part.coefficients[index] for index in range(len(rows)) for part in self.normalizers]
+        torch._foreach_copy_(targets, [part for row in rows for part in row.split(self.channels.counts)])
+        for normalizer in self.normalizers:
             normalizer.averaging_rate = averaging_rate
+        if self._join:
+            self._join.coefficients = rows
+            self._join.end_pass()
+
+    def finish_batch(self, is_decaying: bool) -> None:
+        """Call after each batch, with the argument of `BatchAverages.add_batch`."""
+        self.averages.add_batch(is_decaying)
+        if self._join:
+            self._join.end_pass()
 
     def find_frozen_layers(self) -> Mask:
         """Returns the layers with `momentum=0`."""
@@ -105,7 +118,7 @@ class RedirectedLayers:
     def load_value_counts(self, value_counts: Doubles) -> None:
         """Takes a result of `read_value_counts`."""
         for normalizer, count in zip(self.normalizers, value_counts.tolist(), strict=True):
-            normalizer.value_count.fill_(count)
+            normalizer.load_value_count(count)
 
     def read_hidden_channels(self) -> Mask:
         """Returns the channels that an earlier layer is known to compute."""
@@ -127,14 +140,22 @@ class RedirectedLayers:
         """Returns `MeanLimits.step_factors`. The module before a layer is taken to produce its input, if it fits."""
         momentum = max(float(group["momentum"]) for group in optimizer.param_groups)
         previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
-        factors = np.full(len(self.modules), np.inf)
+        norms = {}
         for index, layer in enumerate(self.modules):
-            weight = dict(previous_modules.get(layer, nn.Module()).named_parameters(recurse=False)).get("weight")
+            weight = getattr(previous_modules.get(layer), "_parameters", {}).get("weight")
             if weight is not None and weight.dim() > 1 and len(weight) == self.channels.counts[index]:
-                # The curvature is the squared norm of the inputs' mean, which the weights project on a channel.
-                divisor = (1 - momentum) * weight.detach().float().square().mean().item()
-                factors[index] = 1 / divisor if divisor > 0 else np.inf
+                values = weight.detach().flatten().float()
+                norms[index] = values.dot(values)[None] / len(values)
+        # The curvature is the squared norm of the inputs' mean, which the weights project on a channel.
+        divisors = np.zeros(len(self.modules))
+        if norms:
+            divisors[list(norms)] = (1 - momentum) * gather_rows([[norm] for norm in norms.values()])[0]
+        factors: Doubles = np.divide(1, divisors, out=np.full_like(divisors, np.inf), where=divisors > 0)
         return factors[self.channels.layer_indices]
+
+    def _move_rows(self, values: Doubles) -> Sequence[Tensor]:
+        """Makes one transfer to the first layer's device."""
+        return torch.from_numpy(values).to(self.averages.sums, non_blocking=True).unbind()
 
     def _create_normalizers(self) -> list[Normalizer]:
         normalizers: list[Normalizer] = []
@@ -146,6 +167,22 @@ class RedirectedLayers:
             may_normalize_data = self.may_normalize_data and not normalizers
             normalizers.append(Normalizer(mean, layer.eps, own_affine, call_count, may_normalize_data))
         return normalizers
+
+
+def _join_layers(normalizers: Sequence[Normalizer]) -> LayerJoin | None:
+    """DistributedDataParallel reduces gradients during the backward pass, and a join delays the gains' to its end."""
+    template = normalizers[0].mean
+    gains, biases = ([part.own_affine[index] for part in normalizers] for index in range(2))
+    is_uniform = all(
+        isinstance(tensor, nn.Parameter) and (tensor.device, tensor.dtype) == (template.device, template.dtype)
+        for tensor in gains + biases
+    )
+    if not is_uniform or (torch.distributed.is_available() and torch.distributed.is_initialized()):
+        return None
+    join = LayerJoin(cast(list[Tensor], gains), cast(list[Tensor], biases))
+    for index, normalizer in enumerate(normalizers):
+        normalizer.join = join, index
+    return join
 
 
 def gather_rows(tensors_by_layer: Sequence[Sequence[Tensor]]) -> Doubles:

@@ -7,6 +7,11 @@ import torch
 from torch import Tensor, nn
 
 from pullpush.worker.torch.hidden_channels import find_hidden_channels
+from pullpush.worker.torch.joined_factors import ErrorSums, Factors, JoinedPass, LayerJoin
+
+_MAX_CACHED_VALUE_COUNT = 2**15
+"""On a CPU, one more pass over a larger input costs more than the four operators that it saves."""
+_backpropagate = torch.ops.aten.native_batch_norm_backward.default
 
 
 class Normalizer:
@@ -29,6 +34,8 @@ class Normalizer:
         self._ones = self._zeros + 1
         self.coefficients = [self._zeros.clone() for _ in range(3)]
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
+        self.eager_batch_count = 0
+        """The calls that `batch_count` still lacks."""
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
         self.sample_count = self._zeros.clone()
@@ -39,7 +46,10 @@ class Normalizer:
         """The value of `call_count`, which the layers on a device share, at this layer's first call."""
         self.has_other_affine = self._zeros.clone()
         """1 if a call had another gain or bias than the layer's parameters `own_affine`."""
-        self._own_gain, self._own_bias = own_affine
+        self.own_affine = own_affine
+        self.join: tuple[LayerJoin | None, int] = None, 0
+        """With this layer's index in it."""
+        self._largest_counts = 0, 0
         self._call_count = call_count
         self._has_call_index = False
         self._is_input_candidate = is_input_candidate
@@ -48,6 +58,12 @@ class Normalizer:
     def reset_averages(self) -> None:
         """Discards the batches so far."""
         torch._foreach_zero_([self.mean, self.variance, self.batch_count])
+        self.eager_batch_count = 0
+
+    def load_value_count(self, value_count: float) -> None:
+        """Replaces `value_count`."""
+        self.value_count.fill_(value_count)
+        self._largest_counts = 0, 0
 
     def reset_call_index(self) -> None:
         """Makes the next call count as the first."""
@@ -56,21 +72,36 @@ class Normalizer:
 
     def normalize(self, inputs: Tensor, gain: Tensor | None, bias: Tensor | None) -> Tensor:
         """Replaces `batch_norm`."""
-        if gain is not self._own_gain or bias is not self._own_bias:
+        has_own_affine = gain is self.own_affine[0] and bias is self.own_affine[1]
+        if not has_own_affine:
             self.has_other_affine.fill_(1)
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
-        self.value_count.clamp_(min=inputs.numel() // self.mean.numel())
-        self.sample_count.clamp_(min=inputs.shape[0])
+        value_count = inputs.numel() // self.mean.numel()
+        self._record_counts(value_count, inputs.shape[0])
         self._record_call_index()
         if self._is_input_candidate and inputs.requires_grad:
             self._record_hidden_channels(inputs)
-        # A compiler fuses the plain form, which also has the error message for a batch of one value.
-        is_plain = torch.compiler.is_compiling() or inputs.numel() <= self.mean.numel()
-        if is_plain or inputs.device != self.mean.device:
+        # A compiler fuses the plain form, which also has the error message for a batch of one value. A CUDA graph
+        # repeats it without Python.
+        is_plain = torch.compiler.is_compiling() or value_count <= 1 or inputs.device != self.mean.device
+        if is_plain or (inputs.is_cuda and torch.cuda.is_current_stream_capturing()):
             return self._normalize_plainly(inputs, gain, bias)
+        self.eager_batch_count += 1
         apply: Callable[..., Tensor] = _Normalization.apply
-        return apply(inputs, gain, bias, self)
+        join, index = self.join
+        if join and join.is_usable and has_own_affine and gain.dtype == self.mean.dtype and torch.is_grad_enabled():
+            joined, token = join.take_pass(index)
+            return apply(inputs, gain, bias, token, (self, joined, index))
+        return apply(inputs, gain, bias, None, (self, None, 0))
+
+    def _record_counts(self, value_count: int, sample_count: int) -> None:
+        if not torch.compiler.is_compiling():
+            if value_count <= self._largest_counts[0] and sample_count <= self._largest_counts[1]:
+                return
+            self._largest_counts = value_count, sample_count
+        self.value_count.clamp_(min=value_count)
+        self.sample_count.clamp_(min=sample_count)
 
     def _record_call_index(self) -> None:
         if not torch.compiler.is_compiling():
@@ -96,44 +127,63 @@ class Normalizer:
         outputs = nn.functional.batch_norm(
             inputs, mean, variance, gain * batch_scale, gain * shift + bias, True, self.averaging_rate, self.epsilon
         )
-        return outputs + inputs * _align_channels(gain * input_scale, inputs)
+        return outputs + inputs * _align_channels(gain * input_scale, inputs).to(inputs.dtype)
 
 
 class _Normalization(torch.autograd.Function):
-    """Makes one pass over memory more than `batch_norm`, where the plain form makes five more."""
+    """Makes one or two passes over memory more than `batch_norm`, where the plain form makes five more."""
 
     @staticmethod
-    def forward(context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, normalizer: Normalizer) -> Tensor:
-        batch_scale, input_scale, shift = normalizer.coefficients
-        normalizer.batch_count.add_(1)
-        mean, variance = torch.batch_norm_update_stats(
-            inputs, normalizer.mean, normalizer.variance, normalizer.averaging_rate
-        )
-        inverse_deviation = (variance + normalizer.epsilon).rsqrt_()
-        # The input is `normalized / inverse_deviation + mean`, so the whole map is affine in the normalized input.
-        total_scale = batch_scale.addcdiv(input_scale, inverse_deviation)
-        total_shift = shift.addcmul(input_scale, mean)
-        context.normalizer = normalizer
-        context.save_for_backward(inputs, gain, mean, inverse_deviation, total_scale, total_shift)
-        options = False, 0.0, normalizer.epsilon, False
-        return torch.batch_norm(inputs, gain * total_scale, bias.addcmul(gain, total_shift), mean, variance, *options)
-
-    @staticmethod
-    def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor, Tensor, None]:
-        inputs, gain, mean, inverse_deviation, total_scale, total_shift = context.saved_tensors
-        batch_scale, input_scale, shift = context.normalizer.coefficients
-        options = True, context.normalizer.epsilon, [True, True, True]
-        input_errors, scale_errors, bias_errors = torch.ops.aten.native_batch_norm_backward.default(
-            errors, inputs, gain * batch_scale, None, None, mean, inverse_deviation, *options
-        )
-        input_errors.addcmul_(errors, _align_channels(gain * input_scale, inputs))
-        if torch.is_grad_enabled():  # A second derivative must not treat the batch's statistics as constants.
-            products = (errors * inputs).sum([0, *range(2, inputs.dim())])
-            gain_errors = scale_errors * batch_scale + bias_errors * shift + products * input_scale
+    def forward(
+        context: Any,
+        inputs: Tensor,
+        gain: Tensor,
+        bias: Tensor,
+        _: Tensor | None,
+        source: tuple[Normalizer, JoinedPass | None, int],
+    ) -> Tensor:
+        normalizer, joined, index = context.source = source
+        factors = joined.factors[index] if joined else Factors.from_affine(normalizer.coefficients, gain, bias)
+        context.factors = batch_scale, input_scale, shift = factors
+        averages, rate, epsilon = (normalizer.mean, normalizer.variance), normalizer.averaging_rate, normalizer.epsilon
+        if inputs.is_cpu and inputs.numel() > _MAX_CACHED_VALUE_COUNT:
+            mean, variance = torch.batch_norm_update_stats(inputs, *averages, rate)
+            inverse_deviation = (variance + epsilon).rsqrt_()
+            affine = batch_scale.addcdiv(input_scale, inverse_deviation), shift.addcmul(input_scale, mean)
+            outputs = torch.batch_norm(inputs, *affine, mean, variance, False, 0.0, epsilon, False)
         else:
-            gain_errors = (scale_errors * total_scale).addcmul_(bias_errors, total_shift)
-        return input_errors, gain_errors, bias_errors, None
+            outputs, mean, inverse_deviation = torch.native_batch_norm(
+                inputs, batch_scale, shift, *averages, True, rate, epsilon
+            )
+            outputs.addcmul_(inputs, _align_channels(input_scale, inputs))
+        context.save_for_backward(inputs, gain, mean, inverse_deviation)
+        return outputs
+
+    @staticmethod
+    def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor | None, Tensor | None, None, None]:
+        inputs, gain, mean, inverse_deviation = context.saved_tensors
+        normalizer, joined, index = context.source
+        coefficients = normalizer.coefficients
+        is_differentiated = torch.is_grad_enabled()
+        batch_scale, input_scale, _ = (
+            Factors.from_affine(coefficients, gain, gain) if is_differentiated else context.factors
+        )
+        input_errors, scale_errors, bias_errors = _backpropagate(
+            errors, inputs, batch_scale, None, None, mean, inverse_deviation, True, normalizer.epsilon, [True] * 3
+        )
+        input_errors.addcmul_(errors, _align_channels(input_scale, inputs))
+        if is_differentiated:  # A second derivative must not treat the batch's statistics as constants.
+            products = (errors * inputs).sum([0, *range(2, inputs.dim())])
+            gain_errors = scale_errors * coefficients[0] + products * coefficients[1] + bias_errors * coefficients[2]
+        elif joined:
+            joined.add_sums(index, ErrorSums(scale_errors, bias_errors, mean, inverse_deviation))
+            return input_errors, None, None, None, None
+        else:
+            gain_errors = ErrorSums(scale_errors, bias_errors, mean, inverse_deviation).compute_gain_errors(
+                coefficients
+            )
+        return input_errors, gain_errors, bias_errors, None, None
 
 
 def _align_channels(values: Tensor, inputs: Tensor) -> Tensor:
-    return values.to(inputs.dtype).view(-1, *[1] * (inputs.dim() - 2))
+    return values.view(-1, *[1] * (inputs.dim() - 2))

@@ -1,0 +1,114 @@
+"""Does the per-channel arithmetic of all BatchNorm layers at once. See journal/step-overhead.md."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+
+class Factors(NamedTuple):
+    """A layer computes `batch_scale * normalized + input_scale * input + shift`, which includes its gain and bias."""
+
+    batch_scale: Tensor
+    input_scale: Tensor
+    shift: Tensor
+
+    @classmethod
+    def from_affine(cls, coefficients: Sequence[Tensor], gain: Tensor, bias: Tensor) -> "Factors":
+        """Takes the three rows of `FleetStatistics.compute_coefficients`."""
+        batch_scale, input_scale, shift = coefficients
+        return cls(gain * batch_scale, gain * input_scale, bias.addcmul(gain, shift))
+
+
+class ErrorSums(NamedTuple):
+    """By channel: what a layer's backward pass knows, and its gain's gradient follows from."""
+
+    scale_errors: Tensor
+    bias_errors: Tensor
+    mean: Tensor
+    inverse_deviation: Tensor
+
+    def compute_gain_errors(self, coefficients: Sequence[Tensor]) -> Tensor:
+        """The input is `normalized / inverse_deviation + mean`, so the whole map is affine in the normalized input."""
+        batch_scale, input_scale, shift = coefficients
+        errors = self.scale_errors * batch_scale.addcdiv(input_scale, self.inverse_deviation)
+        return errors.addcmul_(self.bias_errors, shift.addcmul(input_scale, self.mean))
+
+
+class JoinedPass:
+    """The factors of one forward pass. It has no reference to its autograd node, which has one to it."""
+
+    def __init__(self, coefficients: Sequence[Tensor], gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
+        self._coefficients = coefficients
+        self._channel_counts = [gain.numel() for gain in gains]
+        with torch.no_grad():
+            factors = Factors.from_affine(coefficients, torch.cat(list(gains)), torch.cat(list(biases)))
+        self.factors = list(map(Factors, *(row.split_with_sizes(self._channel_counts) for row in factors)))
+        self._sums: dict[int, dict[int, ErrorSums]] = defaultdict(dict)
+        """By backward pass and layer index. A backward pass that needs no parameter's gradient leaves its entries here."""
+
+    def add_sums(self, layer_index: int, sums: ErrorSums) -> None:
+        """Call in a layer's backward pass, in place of returning its parameters' gradients."""
+        self._sums[torch._C._current_graph_task_id()][layer_index] = sums
+
+    def compute_parameter_errors(self) -> list[Tensor | None]:
+        """Returns the gradients of the gains and then of the biases; None for a layer outside this backward pass."""
+        sums = self._sums.pop(torch._C._current_graph_task_id(), {})
+        if not sums:
+            return [None] * (2 * len(self.factors))
+        rows = [sums.get(index) or (factors.shift,) * 4 for index, factors in enumerate(self.factors)]
+        joined = ErrorSums(*map(torch.cat, zip(*rows, strict=True)))
+        return [
+            part if index in sums else None
+            for errors in (joined.compute_gain_errors(self._coefficients), joined.bias_errors)
+            for index, part in enumerate(errors.split_with_sizes(self._channel_counts))
+        ]
+
+
+class _ParameterErrors(torch.autograd.Function):
+    """Its empty output is an input of every layer, so its backward pass follows all of theirs."""
+
+    @staticmethod
+    def forward(context: Any, joined: JoinedPass, *parameters: Tensor) -> Tensor:
+        context.joined = joined
+        context.set_materialize_grads(False)
+        return parameters[0].new_empty(0)
+
+    @staticmethod
+    def backward(context: Any, _: None) -> tuple[Tensor | None, ...]:
+        return None, *context.joined.compute_parameter_errors()
+
+
+class LayerJoin:
+    """Layers whose gains and biases have the device and the dtype of `coefficients`.
+
+    A layer's factors serve one call. A second call, a new batch or a changed parameter begins the next pass.
+    """
+
+    def __init__(self, gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
+        self.coefficients: Sequence[Tensor] = ()
+        self.is_usable = False
+        """False while a parameter has a gradient hook, which would be called with None if its layer is skipped."""
+        self._gains, self._biases = gains, biases
+        self._versions: dict[int, tuple[int, int]] = {}
+        """Of the parameters of each layer that has not been called in this pass."""
+        self._pass: tuple[JoinedPass, Tensor]
+
+    def end_pass(self) -> None:
+        """Call after a batch, and after assigning to `coefficients`."""
+        self._versions = {}
+        parameters = *self._gains, *self._biases
+        self.is_usable = not any(part._backward_hooks or part._post_accumulate_grad_hooks for part in parameters)
+
+    def take_pass(self, layer_index: int) -> tuple[JoinedPass, Tensor]:
+        """Returns the pass for one call of a layer, and the tensor through which the layer reaches its parameters."""
+        gains, biases = self._gains, self._biases
+        if self._versions.pop(layer_index, None) != (gains[layer_index]._version, biases[layer_index]._version):
+            joined = JoinedPass(self.coefficients, gains, biases)
+            apply: Callable[..., Tensor] = _ParameterErrors.apply
+            self._pass = joined, apply(joined, *gains, *biases)
+            self._versions = dict(enumerate((g._version, b._version) for g, b in zip(gains, biases, strict=True)))
+            del self._versions[layer_index]
+        return self._pass
