@@ -3,6 +3,8 @@
 A forged correction replays exactly in every later round, and the round in which it was forged looks honest.
 """
 
+from __future__ import annotations
+
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,9 +12,10 @@ import numpy as np
 from pullpush.algorithm.audit.inputs import AuditInputs
 from pullpush.algorithm.audit.state import CORRECTION_SKETCH_SIZE, Audit, Histories
 from pullpush.algorithm.consensus import MAX_RESIDUAL_GROWTH, MIN_RATE_FRACTION
-from pullpush.algorithm.kernels import Doubles, Floats
+from pullpush.algorithm.kernels import Doubles, Floats, Indices, Matrix, compile_kernel
 from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
 _QUANTIZATION_ERRORS = {3: 0.4, 4: 0.7, 8: 0.04, 32: 0.0}
 """By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
@@ -32,10 +35,36 @@ class ExpectedCorrections:
     """By how much the reported learning rates enlarge the drift gain, relative to the median contribution's."""
 
 
+@compile_kernel()
+def _fold_rows(rows: Matrix, folded: Matrix) -> None:
+    for i in range(len(rows)):
+        for j in range(CORRECTION_SKETCH_SIZE):
+            total = rows[i, j]
+            for part in range(1, TENSOR_SKETCH_SIZE // CORRECTION_SKETCH_SIZE):
+                total += rows[i, part * CORRECTION_SKETCH_SIZE + j]
+            folded[i, j] = total
+
+
+@compile_kernel()
+def _advance_corrections(
+    corrections: Matrix, workers: Indices, sketches: Matrix, aggregate: Matrix, gains: Matrix, decays: Floats
+) -> None:
+    """`corrections` and `sketches` have a row for each tensor of each worker, or of each contribution."""
+    limit = np.float32(_MAX_VALUE)
+    for i, worker in enumerate(workers):
+        for tensor, mean in enumerate(aggregate):
+            correction, sketch = corrections[worker * len(aggregate) + tensor], sketches[i * len(aggregate) + tensor]
+            for j in range(CORRECTION_SKETCH_SIZE):
+                value = gains[i, tensor] * (mean[j] - sketch[j]) + decays[i] * correction[j]
+                correction[j] = min(max(value, -limit), limit)
+
+
 def fold_sketches(tensor_sketches: Floats) -> Floats:
     """Shortens the last axis from TENSOR_SKETCH_SIZE to CORRECTION_SKETCH_SIZE."""
-    parts = np.split(tensor_sketches, tensor_sketches.shape[-1] // CORRECTION_SKETCH_SIZE, axis=-1)
-    return sum(parts[1:], start=parts[0])
+    folded = np.empty((*tensor_sketches.shape[:-1], CORRECTION_SKETCH_SIZE), np.float32)
+    rows = np.require(tensor_sketches, np.float32, ("C", "W")).reshape(-1, TENSOR_SKETCH_SIZE)
+    _fold_rows(rows, folded.reshape(len(rows), CORRECTION_SKETCH_SIZE))
+    return folded
 
 
 def _divide(numerators: Doubles, denominators: Doubles, default: float) -> Doubles:
@@ -98,10 +127,9 @@ def update_corrections(
 
     sketches = fold_sketches(sealed.tensor_sketches)
     aggregate = (weights[:, :, None] * sketches).sum(axis=0)
-    with np.errstate(over="ignore"):
-        corrections = gains.astype(np.float32)[:, :, None] * (aggregate - sketches)
-    corrections += decays.astype(np.float32)[:, :, None] * histories.corrections[workers]
-    histories.corrections[workers] = np.clip(corrections, -_MAX_VALUE, _MAX_VALUE, out=corrections)
+    stored_rows, rows = (array.reshape(-1, CORRECTION_SKETCH_SIZE) for array in (histories.corrections, sketches))
+    factors = gains.astype(np.float32), decays.astype(np.float32).ravel()
+    _advance_corrections(stored_rows, workers.astype(np.int64), rows, aggregate, *factors)
 
     norms = np.sqrt(np.square(aggregate, dtype=np.float64).sum(axis=1))
     bounds = _update_error_bounds(
@@ -115,7 +143,7 @@ def update_corrections(
     scales = np.minimum(divisors / (tolerances[:, None] + 1e-100), _MAX_VALUE).astype(np.float32)
     declines = _divide(peak_rates, divisors, 1.0)
     gain_ratios = np.maximum((declines / np.median(declines, axis=0)).max(axis=1), 1)
-    return ExpectedCorrections(corrections, scales, gain_ratios)
+    return ExpectedCorrections(histories.corrections[workers], scales, gain_ratios)
 
 
 def measure_correction_error(audit: Audit, tensor_sketches: Floats) -> float:

@@ -7,7 +7,7 @@ exceeds that noise, and either reverses the previous aggregate or does not conti
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_distances, multiply_arrays
 from pullpush.algorithm.rules.filter_state import FilterState
 
 MIN_RATE_FACTOR = 0.2
@@ -46,7 +46,7 @@ def compute_rate_factor(
     previous_aggregate = state.previous_aggregate
     averages, log_factor, uniformity = np.split(state.damping_row, [3, 4])
     squared_norm = float(multiply_arrays(aggregate, aggregate))
-    distances = np.minimum(np.linalg.norm(sketches - aggregate, axis=1), _MAX_RATIO * spread)
+    distances = np.minimum(compute_distances(sketches, aggregate), _MAX_RATIO * spread)
     # Distances from the updates' own mean understate their noise by this factor. One update alone may be all noise.
     variance_factor = 1 - float(multiply_arrays(shares, shares))
     noise = float(np.square(shares * distances).sum()) / variance_factor if variance_factor > 0.25 else squared_norm

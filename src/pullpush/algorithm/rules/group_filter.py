@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays
 from pullpush.algorithm.rules.bias_regression import compute_residuals
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
@@ -137,7 +137,7 @@ def filter_groups(
     `fragmentation` of 1, most honest biases have no support, so the median group's bias supports every direction.
     """
     trust = np.where(is_sealed, 1.0, _MIN_TRUST)
-    gram = multiply_arrays(rows, rows.T)
+    gram = compute_gram(rows)
     search_gram = gram + multiply_arrays(_DISPLACEMENT_GAIN * displacement_projections, displacement_projections.T)
     for _ in range(_MAX_PASS_COUNT):
         if is_sealed.sum() - trust.sum() > 2 * group_size:

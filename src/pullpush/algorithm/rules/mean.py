@@ -3,7 +3,7 @@
 import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_distances, multiply_arrays
 from pullpush.algorithm.rules.damping import compute_rate_factor
 from pullpush.algorithm.rules.filter_state import FilterState
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
@@ -22,7 +22,7 @@ class MeanRule(AggregationRule):
 
 def compute_median_norm(rows: Doubles) -> float:
     """Returns the median of the rows' Euclidean norms."""
-    return float(np.median(np.linalg.norm(rows, axis=1)))
+    return float(np.median(compute_distances(rows)))
 
 
 def compute_weighted_mean(
@@ -40,7 +40,7 @@ def compute_weighted_mean(
     shares = trust * inputs.shard_weights / multiply_arrays(trust, inputs.shard_weights)
     sketches = inputs.sketches * clip_factors[:, None]
     aggregate = multiply_arrays(shares, sketches) if center is None else center
-    spread = compute_median_norm(sketches - aggregate)
+    spread = float(np.median(compute_distances(sketches, aggregate)))
     rate_factor = compute_rate_factor(state, sketches, aggregate, shares, spread)
     state.add_aggregate(aggregate)
     # The lower bound keeps a weight from underflowing to zero, which would take its worker out of the quorum.

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.linear_algebra import multiply_arrays, normalize_rows
+from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays, normalize_rows
 
 MIN_BIAS = 1.3
 """Of each member's projection on the members' common direction, in units of the median row's norm."""
@@ -44,7 +44,7 @@ def compute_fragmentation(rows: Floats, group_size: int, allows_mixed_sizes: boo
     units = normalize_rows(rows[rows.any(axis=1)]).astype(np.float32)
     if len(units) <= 4 * group_size:  # The median needs a large honest majority.
         return 0.0
-    cosines = np.sort(multiply_arrays(units, units.T), axis=1)
+    cosines = np.sort(compute_gram(units), axis=1)
     small_cluster_gaps = cosines[:, -2] - cosines[:, -group_size - 1]
     cluster_gaps = np.diff(cosines[:, len(units) // 2 : -1], axis=1).max(axis=1)
     mixed_gap = allows_mixed_sizes * min(np.median(cluster_gaps), np.sort(small_cluster_gaps)[-2 * group_size - 1])

@@ -165,8 +165,8 @@ def _compute_trust(
     is_minority = find_minorities(totals[0], directions, group_size)
     # The model follows a shard above the cap, which changes honest biases too.
     is_capped = not _find_large_shards(inputs, MAX_UNTESTED_SHARD_WEIGHT).any()
-    fragmentation = compute_fragmentation(totals[0], group_size, allows_mixed_sizes=is_capped)
-    fragmentation *= float(np.interp(state.aggregate_count, FRAGMENTATION_ROUND_RANGE, [0, 1]))
+    if fragmentation := float(np.interp(state.aggregate_count, FRAGMENTATION_ROUND_RANGE, [0, 1])):
+        fragmentation *= compute_fragmentation(totals[0], group_size, allows_mixed_sizes=is_capped)
     if change_weight := fragmentation * is_capped:
         trust -= change_weight * compute_bias_change_losses(totals[0], is_sealed, deviations, clip_factors, group_size)
     is_tested = is_sealed & ~is_minority

@@ -3,12 +3,14 @@
 The group filter measures whole updates, so it cannot see a tensor that has a small share of their norm.
 """
 
+from __future__ import annotations
+
 from typing import Protocol
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
+from pullpush.algorithm.kernels import Doubles, Floats, Indices, Matrix, compile_kernel
+from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays, sum_products
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 from pullpush.algorithm.rules.interface import RuleInputs
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
@@ -37,7 +39,7 @@ _MIN_TRUST = 0.01
 
 
 class TensorState(Protocol):
-    """What `filter_tensors` keeps between rounds. It writes to the arrays, which have a row per worker of the fleet."""
+    """What `filter_tensors` keeps between rounds. It writes to the contiguous arrays, which have a row per worker of the fleet."""
 
     tensor_sums: Floats
     tensor_cosines: Floats
@@ -47,34 +49,58 @@ class TensorState(Protocol):
         """The rounds that the arrays have seen."""
 
 
-def _compute_norms(sketches: Floats) -> Doubles:
-    return np.sqrt(compute_inner_products(sketches, sketches))
+@compile_kernel()
+def _subtract_center(rows: Matrix, coverage: Floats, center: Matrix, squared_sizes: Doubles) -> None:
+    """Turns the sketches, one in each row, into deviations."""
+    for i in range(len(rows)):
+        row, mean, share = rows[i], center[i % len(center)], coverage[i // len(center)]
+        # The lower bound keeps rounding errors among identical updates from counting as deviations.
+        lower_bound = 1e-8 * sum_products(row, row)
+        for j in range(len(row)):
+            row[j] -= share * mean[j]
+        squared_sizes[i] = max(sum_products(row, row), lower_bound)
 
 
-def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) -> tuple[Floats, Doubles]:
-    """Returns each sketch minus its expected value, in units of each tensor's scale, and those scales."""
+@compile_kernel()
+def _measure_steps(sums: Matrix, sum_rows: Indices, steps: Matrix, products: Doubles) -> None:
+    for i in range(len(steps)):
+        total, step = sums[sum_rows[i]], steps[i]
+        products[i] = sum_products(total, total)
+        products[len(steps) + i] = sum_products(total, step)
+        products[2 * len(steps) + i] = sum_products(step, step)
+
+
+@compile_kernel()
+def _add_steps(sums: Matrix, sum_rows: Indices, steps: Matrix, factors: Floats) -> None:
+    for i in range(len(steps)):
+        total, step, factor = sums[sum_rows[i]], steps[i], factors[i]
+        for j in range(len(step)):
+            total[j] += factor * step[j]
+
+
+def _compute_deviations(sketches: Floats, coverage: Doubles, group_size: int) -> Doubles:
+    """Replaces each sketch by its difference from its expected value, in units of each tensor's scale: the result."""
     center = compute_trimmed_mean(sketches.reshape(len(sketches), -1), group_size).reshape(sketches.shape[1:])
-    deviations = sketches - coverage.astype(np.float32)[:, None, None] * center
-    # The lower bound keeps rounding errors among identical updates from counting as deviations.
-    sizes = np.maximum(_compute_norms(deviations), 1e-4 * _compute_norms(sketches))
-    scales = np.maximum(np.sort(sizes, axis=0)[-group_size - 1], 1e-30)
-    return deviations / np.maximum(scales, 0.01 * sizes).astype(np.float32)[:, :, None], scales
+    squared_sizes = np.empty(sketches.shape[:2])
+    _subtract_center(
+        sketches.reshape(-1, TENSOR_SKETCH_SIZE), coverage.astype(np.float32), center, squared_sizes.ravel()
+    )
+    sizes = np.sqrt(squared_sizes)
+    scales: Doubles = np.maximum(np.sort(sizes, axis=0)[-group_size - 1], 1e-30)
+    sketches /= np.maximum(scales, 0.01 * sizes).astype(np.float32)[:, :, None]
+    return scales
 
 
-def _compute_max_fractions(sums: Floats, steps: Floats, limits: Doubles) -> Doubles:
+def _compute_max_fractions(sum_squares: Doubles, products: Doubles, step_squares: Doubles, limits: Doubles) -> Doubles:
     """Returns the largest fraction of each step that leaves the norm of its sum within the limit, or no larger."""
-    products = compute_inner_products(sums, steps)
-    squared_norms = _compute_norms(steps) ** 2
-    slack = np.maximum(limits**2 - _compute_norms(sums) ** 2, 0)
-    roots = np.sqrt(products**2 + squared_norms * slack) - products
-    fractions: Doubles = np.divide(roots, squared_norms, out=np.ones_like(roots), where=roots < squared_norms)
+    roots = np.sqrt(products**2 + step_squares * np.maximum(limits**2 - sum_squares, 0)) - products
+    fractions: Doubles = np.divide(roots, step_squares, out=np.ones_like(roots), where=roots < step_squares)
     return fractions
 
 
-def _update_cosines(state: TensorState, workers: Indices, deviations: Floats) -> Doubles:
+def _update_cosines(state: TensorState, workers: Indices, cosines: Doubles) -> Doubles:
     """Advances and returns the moving average of each deviation's cosine with the sum of the earlier ones."""
-    sums, averages = state.tensor_sums[workers], state.tensor_cosines
-    cosines = compute_inner_products(sums, deviations) / (_compute_norms(sums) * _compute_norms(deviations) + 1e-4)
+    averages = state.tensor_cosines
     averages[workers] += (cosines - averages[workers]) / np.clip(state.aggregate_count, 1, COSINE_ROUND_COUNT)
     return averages[workers].astype(np.float64)
 
@@ -88,32 +114,39 @@ def filter_tensors(
     expected to contain.
     """
     sums, workers = state.tensor_sums, inputs.workers
-    sketches = inputs.tensor_sketches * clip_factors.astype(np.float32)[:, :, None]
-    deviations, scales = _compute_deviations(sketches, coverage, group_size)
+    deviations = np.multiply(inputs.tensor_sketches, clip_factors[:, :, None], dtype=np.float32, order="C")
+    scales = _compute_deviations(deviations, coverage, group_size)
     sum_indices = np.arange(len(scales)) * sums.shape[1] // len(scales)
     if sums.shape[1] < len(scales):
         deviations = np.add.reduceat(deviations, np.unique(sum_indices, return_index=True)[1], axis=1)
+    flat_sums, steps = sums.reshape(-1, TENSOR_SKETCH_SIZE), deviations.reshape(-1, TENSOR_SKETCH_SIZE)
+    sum_rows = (workers[:, None] * sums.shape[1] + np.arange(sums.shape[1])).ravel()
+    sum_squares, products, step_squares = measurements = np.empty((3, *deviations.shape[:2]))
+    _measure_steps(flat_sums, sum_rows, steps, measurements.ravel())
     # A weak shift does most of its harm before its sum reaches the limit, but its direction repeats from round 2 on.
-    cosines = _update_cosines(state, workers, deviations)
+    cosines = _update_cosines(state, workers, products / (np.sqrt(sum_squares * step_squares) + 1e-4))
     distances = 1 + _MIN_COSINE_DISTANCE - np.maximum(cosines, MIN_REFERENCE_COSINE)
     ceilings = np.interp(distances / np.sort(distances, axis=0)[group_size], COSINE_DISTANCE_RANGE, [0, 1])
     if state.aggregate_count <= 1:
         ceilings[cosines < MIN_SINGLE_COSINE] = 1
-    deviations *= trust.astype(np.float32)[:, None, None]
     sums *= TENSOR_SUM_DECAY
+    sum_squares *= TENSOR_SUM_DECAY**2
+    products *= TENSOR_SUM_DECAY * trust[:, None]
+    step_squares *= np.square(trust)[:, None]
     # Absent workers count toward the limit, so a minority keeps it when one of its members misses a round.
-    norms = _compute_norms(sums)
-    norms[workers] = _compute_norms(sums[workers] + deviations)
+    absent_sums = np.delete(sums, workers, axis=0)
+    norms = np.sqrt(np.maximum(sum_squares + 2 * products + step_squares, 0))
+    all_norms = np.vstack([norms, np.sqrt(compute_inner_products(absent_sums, absent_sums))])
     # The short sketches understate a tensor's share by chance, which would put honest workers beyond its limit.
     exact_squares = np.sort(inputs.squared_norms * clip_factors**2, axis=0)[-group_size - 1] + 1e-100
     squared_shares, exact_shares = (np.bincount(sum_indices, row) / row.sum() for row in (scales**2, exact_squares))
     squared_shares = np.clip(exact_shares, squared_shares, _MAX_SHARE_ERROR * squared_shares)
-    limits = np.maximum(np.sort(norms, axis=0)[-group_size - 1], 1)
-    is_noise = (cosines < MAX_NOISE_COSINE) & (norms[workers] < NOISE_SUM_FACTOR * limits)
+    limits = np.maximum(np.sort(all_norms, axis=0)[-group_size - 1], 1)
+    is_noise = (cosines < MAX_NOISE_COSINE) & (norms < NOISE_SUM_FACTOR * limits)
     is_noise &= state.aggregate_count >= 2 * COSINE_ROUND_COUNT
     limits *= np.maximum(TENSOR_SUM_FACTOR, squared_shares / VISIBLE_SHARE**2)
-    fractions = np.where(is_noise, 1, _compute_max_fractions(sums[workers], deviations, limits))
-    sums[workers] += fractions.astype(np.float32)[:, :, None] * deviations
+    fractions = np.where(is_noise, 1, _compute_max_fractions(sum_squares, products, step_squares, limits))
+    _add_steps(flat_sums, sum_rows, steps, (fractions * trust[:, None]).astype(np.float32).ravel())
     factors: Doubles = np.maximum(np.minimum(fractions**2 * fractions, ceilings)[:, sum_indices], _MIN_TRUST)
     return factors
 
