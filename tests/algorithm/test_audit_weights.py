@@ -75,6 +75,17 @@ def test_passed_audit_restores_an_honest_minority():
     assert measure_fraction(is_audited=True) > 0.95
 
 
+def test_bias_of_one_round_raises_no_allowance():
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(10)
+    fleet.run_rounds(shifts=dict.fromkeys(range(4), 1))
+    fleet.run_rounds()
+    limits = 1 + fleet.state.standings.allowances[0]
+    assert fleet.state.pins[0].rounds == (10, 11)
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    assert (1 + fleet.state.standings.allowances[0] < 1.2 * limits).all()
+
+
 def test_bias_that_follows_a_reset_raises_no_allowance():
     fleet = AuditFleet(suspect_share=1.0)
     fleet.run_rounds(10)

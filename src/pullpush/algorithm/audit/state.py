@@ -55,6 +55,8 @@ class Histories(Struct, frozen=True, kw_only=True):
     last_norms: Floats
     correction_uncertainties: Doubles
     """Widens the tolerance of a correction that contains rounds which this state has not seen."""
+    last_biases: Doubles
+    """[worker, BIAS_COUNT]: those of its last contribution."""
     last_rounds: Indices
     """The round of its last contribution, or 0."""
     absence_rates: Doubles
@@ -171,6 +173,7 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         last_gains=create_rows(tensor_count),
         last_norms=create_rows(tensor_count, dtype=np.float32),
         correction_uncertainties=create_rows(),
+        last_biases=create_rows(BIAS_COUNT),
         last_rounds=create_rows(dtype=np.int64),
         absence_rates=create_rows(),
         reset_rates=create_rows(),

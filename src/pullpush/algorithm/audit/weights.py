@@ -133,6 +133,8 @@ def _create_evidence(
     is_distrusted &= inputs.round_number <= standings.voided_rounds[workers] + DISTRUST_ROUND_COUNT
     is_distrusted |= histories.reset_rates[workers] > DISTRUST_RESET_RATE
     is_distrusted &= policy.distrusts_resets
+    # A forged state can cause a bias in one round that replays exactly, so both replayed rounds must have the bias.
+    lasting_biases = np.minimum(scores.biases, histories.last_biases[workers])
     return Evidence(
         round_number=inputs.round_number,
         workers=workers.copy(),
@@ -140,7 +142,7 @@ def _create_evidence(
         nominal_weights=nominal_weights,
         pick_shares=pick_shares,
         priorities=pick_shares * np.square(excesses),
-        biases=scores.biases * ~is_distrusted[:, None],
+        biases=lasting_biases * ~is_distrusted[:, None],
         resemblances=scores.resemblances,
         is_tensor_filtered=is_tensor_filtered & ~is_distrusted,
         corrections=corrections.sketches,
@@ -201,6 +203,7 @@ def weigh_round(
         is_tensor_filtered=tensor_trust.min(axis=1) < TENSOR_SUSPECT_TRUST,
     )
     state.histories.last_rounds[sealed.workers] = inputs.round_number
+    state.histories.last_biases[sealed.workers] = scores.biases
     state = replace(state, aggregate_count=state.aggregate_count + 1, damping=result.state)
     state = replace(state, newest_evidence=evidence, revealable_evidence=state.newest_evidence)
     return AuditedRound(result, update_pins(state, policy), scores.values, correction_factor)
