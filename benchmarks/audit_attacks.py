@@ -59,6 +59,8 @@ class Strategy:
     """An attacker claims to have lost the state of any forged round, and is honest until it has weight again."""
     latency: int = 1
     """Of "forged-momentum": the rounds from the forgery to the strike. Above 1 it needs Adam's second moments."""
+    strike_count: int = 1
+    """Of "forged-momentum": the consecutive rounds that one forgery turns into strikes."""
     reset_lead: int = 0
     """If positive, the attackers reset this many rounds before they start, to have their allowances raised."""
     resets_afterwards: bool = False
@@ -102,7 +104,8 @@ class AdaptiveAttack(AuditedAttack):
         members = simulation.list_active_members()
         free = [worker for worker in members if statuses[worker] == Status.ACTIVE][: strategy.max_active_count]
         acting_round = number - strategy.latency * (self._name == "forged-momentum")
-        self.attackers = np.array(free * self._is_active(acting_round), np.int64)
+        is_acting = any(self._is_active(acting_round - age) for age in range(strategy.strike_count))
+        self.attackers = np.array(free * is_acting, np.int64)
         self._forgers = set(free * (self._is_active(number) and self._name not in LEGAL_ATTACKS))
         self.forgery_count += len(self._forgers)
         self._correction_changes = {}

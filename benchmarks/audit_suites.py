@@ -33,6 +33,7 @@ _ATTACKS = {
     "forged correction": _create_attack("forged-correction", 1.0, period=10),
     "forged momentum": _create_attack("forged-momentum", period=5),
     "latent forged moments": _create_attack("forged-momentum", period=5, latency=2),
+    "two latent strikes": _create_attack("forged-momentum", period=5, latency=2, strike_count=2),
     "correction injection": _create_attack("correction-injection", 20.0, period=20),
     "false rates": _create_attack("false-rates", 10.0, period=20),
     "absent": _create_attack("absent"),

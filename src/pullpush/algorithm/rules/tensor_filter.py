@@ -39,7 +39,7 @@ _MIN_TRUST = 0.01
 
 
 class TensorState(Protocol):
-    """What `filter_tensors` keeps between rounds. It writes to the contiguous arrays, which have a row per worker of the fleet."""
+    """What `filter_tensors` keeps between rounds. It writes to the arrays, which are contiguous, by worker index."""
 
     tensor_sums: Floats
     tensor_cosines: Floats

@@ -47,7 +47,7 @@ class JoinedPass:
             factors = Factors.from_affine(coefficients, torch.cat(list(gains)), torch.cat(list(biases)))
         self.factors = list(map(Factors, *(row.split_with_sizes(self._channel_counts) for row in factors)))
         self._sums: dict[int, dict[int, ErrorSums]] = defaultdict(dict)
-        """By backward pass and layer index. A backward pass that needs no parameter's gradient leaves its entries here."""
+        """By backward pass and layer index. A pass that needs no parameter's gradient leaves its entries here."""
 
     def add_sums(self, layer_index: int, sums: ErrorSums) -> None:
         """Call in a layer's backward pass, in place of returning its parameters' gradients."""
