@@ -5,12 +5,33 @@ from __future__ import annotations
 import numpy as np
 
 from pullpush.algorithm.codec import decode_block, split_payload
-from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Doubles, Floats, Indices, compile_kernel
+from pullpush.algorithm.kernels import (
+    BLOCK_SIZE,
+    Bytes,
+    Doubles,
+    Floats,
+    Indices,
+    Matrix,
+    compile_block_function,
+    compile_kernel,
+)
 
 SKETCH_SIZE = 1024
 TENSOR_SKETCH_SIZE = 32
 _BUCKET_COUNT = SKETCH_SIZE + BLOCK_SIZE  # per tensor
 _SIGN_COUNT = 4096
+
+
+@compile_block_function
+def _move_buckets(buckets: Floats, sketch: Floats, tensor_sketch: Floats) -> None:
+    """Adds the buckets of one tensor to both sketches, and empties them."""
+    for first in range(0, _BUCKET_COUNT, TENSOR_SKETCH_SIZE):
+        row = buckets[first : first + TENSOR_SKETCH_SIZE]
+        for j in range(TENSOR_SKETCH_SIZE):
+            tensor_sketch[j] += row[j]
+    for j in range(_BUCKET_COUNT):
+        sketch[j] += buckets[j]
+        buckets[j] = 0
 
 
 @compile_kernel()
@@ -22,21 +43,25 @@ def _measure_blocks(
     sign_offsets: Indices,
     bucket_offsets: Indices,
     block_tensors: Indices,
-    buckets: Floats,
+    sketch: Floats,
+    tensor_sketches: Matrix,
     squares: Doubles,
 ) -> None:
+    """Adds to the last three arrays. `sketch` has _BUCKET_COUNT values."""
     values = np.empty(BLOCK_SIZE, np.float32)
+    buckets = np.zeros(_BUCKET_COUNT, np.float32)
     for block in range(len(block_tensors)):
         decode_block(floats, codes, bits, block, values)
         block_signs = signs[sign_offsets[block] : sign_offsets[block] + BLOCK_SIZE]
         tensor = block_tensors[block] - block_tensors[0]
-        first = tensor * _BUCKET_COUNT + bucket_offsets[block]
-        target = buckets[first : first + BLOCK_SIZE]
+        target = buckets[bucket_offsets[block] : bucket_offsets[block] + BLOCK_SIZE]
         # One sum per index in the block vectorizes without reassociation, so every CPU gives the same bits.
         totals = squares[tensor * BLOCK_SIZE : (tensor + 1) * BLOCK_SIZE]
         for j in range(BLOCK_SIZE):
             totals[j] += values[j] * values[j]
             target[j] += block_signs[j] * values[j]
+        if block + 1 == len(block_tensors) or block_tensors[block + 1] != block_tensors[block]:
+            _move_buckets(buckets, sketch, tensor_sketches[tensor])
 
 
 class Projection:
@@ -61,13 +86,12 @@ class Projection:
         A non-finite or overflowing value gives a non-finite squared norm.
         """
         tensors = self._block_tensors[blocks]
-        buckets = np.zeros((tensors[-1] - tensors[0] + 1, _BUCKET_COUNT), np.float32)
-        squares = np.zeros((len(buckets), BLOCK_SIZE))
+        sketch = np.zeros(_BUCKET_COUNT, np.float32)
+        tensor_sketches = np.zeros((tensors[-1] - tensors[0] + 1, TENSOR_SKETCH_SIZE), np.float32)
+        squares = np.zeros((len(tensor_sketches), BLOCK_SIZE))
         floats, codes = split_payload(payload, len(tensors) * BLOCK_SIZE, bits)
         offsets = self._sign_offsets[blocks], self._bucket_offsets[blocks]
-        _measure_blocks(floats, codes, bits, self._signs, *offsets, tensors, buckets.ravel(), squares.ravel())
+        _measure_blocks(floats, codes, bits, self._signs, *offsets, tensors, sketch, tensor_sketches, squares.ravel())
         with np.errstate(all="ignore"):
-            tensor_sketches = buckets.reshape(len(buckets), -1, TENSOR_SKETCH_SIZE).sum(axis=1)
-            sketch = buckets.sum(axis=0)
             sketch[:BLOCK_SIZE] += sketch[SKETCH_SIZE:]
         return sketch[:SKETCH_SIZE], squares.sum(axis=1), tensor_sketches
