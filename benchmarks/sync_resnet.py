@@ -1,5 +1,6 @@
 """The worker of `benchmarks.sync_round --resnet`: ResNet-50 under `pullpush.Worker`, on tiny batches of noise."""
 
+import os
 import time
 
 import torch
@@ -57,3 +58,15 @@ def run_worker(config, index, meter, get_round_seconds):
             take_step(*batch)
             time.sleep(max(started_at + worker.step_count * step_seconds - time.monotonic(), 0))
             meter.record_stop()
+
+
+def replay_rounds():
+    """The script that an auditor runs."""
+    model, optimizer, batches, take_step = create_training(int(os.environ["PULLPUSH_WORKER_INDEX"]))
+    with pullpush.Worker(model, optimizer) as worker:
+        for batch in worker.iterate(batches):
+            take_step(*batch)
+
+
+if __name__ == "__main__":
+    replay_rounds()

@@ -21,6 +21,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -44,7 +45,7 @@ WARMUP_ROUNDS = 3
 
 
 def get_settings(options):
-    algorithm = {"rule": options.rule}
+    algorithm = {"rule": "audited" if options.auditors else options.rule}
     if options.download_bits:
         algorithm["download_bits"] = options.download_bits
     run = RunSettings(
@@ -87,20 +88,48 @@ def measure_site_traffic(config, network):
     return {site: round((counts[1][site] - counts[0][site]) / round_count / 1e6, 1) for site in network.hosts}
 
 
+def plan_auditors(options, network):
+    """Returns the cluster file's table. Each auditor reads only its own site's shards."""
+    if not options.auditors:
+        return {}
+    from pullpush.config import AuditorSpec  # Earlier releases, which this benchmark also measures, have none.
+
+    sites = zip(range(options.auditors), itertools.cycle(network.hosts))
+    return {
+        "auditors": tuple(
+            AuditorSpec(name=f"auditor-{i}", host=network.hosts[site][-1], site=site, port=options.first_port + i)
+            for i, site in sites
+        )
+    }
+
+
+def create_auditors(options, config):
+    from pullpush.launcher.auditors import create_auditor_process
+
+    command = [sys.executable, "-m", "benchmarks.sync_resnet"]
+    return [create_auditor_process(config, name, command, options.directory) for name in config.auditors]
+
+
 def run_capped(options):
     sites, server_host_count = SITE_NAMES[: options.sites], options.aggregators_per_site
     worker_host_count = math.ceil(options.workers / options.sites / options.workers_per_host)
-    network = CappedNetwork(sites, server_host_count + worker_host_count, options.host_gigabits, options.site_gigabits)
+    host_count = server_host_count + worker_host_count + 1  # The last is for auditors.
+    network = CappedNetwork(sites, host_count, options.host_gigabits, options.site_gigabits)
     with contextlib.ExitStack() as stack:
         options.directory = options.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         server_hosts = {site: hosts[:server_host_count] for site, hosts in network.hosts.items()}
-        write_plan(options, server_hosts, {site: hosts[server_host_count:] for site, hosts in network.hosts.items()})
+        worker_hosts = {site: hosts[server_host_count:-1] for site, hosts in network.hosts.items()}
+        write_plan(options, server_hosts, worker_hosts, **plan_auditors(options, network))
         save_initial_model(options)
         config = load_config(options)
         servers = [create_server_process(config, name, options.directory / f"{name}.log") for name in config.servers]
+        server_specs = list(config.servers.values())
+        if options.auditors:
+            servers += create_auditors(options, config)
+            server_specs += config.auditors.values()
         stack.callback(stop_processes, servers)
-        for server in servers:
-            with network.enter(config.servers[server.name].host):
+        for server, spec in zip(servers, server_specs, strict=True):
+            with network.enter(spec.host):
                 server.start()
         hosts = {index: host for host, indices in get_worker_indices(config).items() for index in indices}
         workers = WorkerProcesses(options, config, hosts, lambda index: network.enter(hosts[index]))
@@ -122,7 +151,7 @@ def run_plan(options):
     write_plan(options, parse_hosts(options.server_hosts), parse_hosts(options.worker_hosts))
 
 
-def write_plan(options, server_hosts, worker_hosts):
+def write_plan(options, server_hosts, worker_hosts, **tables):
     ports = collections.defaultdict(lambda: itertools.count(options.first_port))
     servers = plan_servers(server_hosts, True, lambda host: next(ports[host]))
     hosts = [(site, host) for site, names in worker_hosts.items() for host in names]
@@ -131,7 +160,7 @@ def write_plan(options, server_hosts, worker_hosts):
         WorkerGroup(host=host, site=site, count=count) for (site, host), count in zip(hosts, counts, strict=True)
     )
     run, algorithm = get_settings(options)
-    document = ClusterFile(run=run, algorithm=algorithm, servers=servers, workers=workers)
+    document = ClusterFile(run=run, algorithm=algorithm, servers=servers, workers=workers, **tables)
     options.directory.mkdir(parents=True, exist_ok=True)
     document.save(options.directory / "cluster.toml")
     create_credentials(load_config(options))
@@ -199,6 +228,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sites", type=int, default=4)
     parser.add_argument("--aggregators-per-site", type=int, default=1)
+    parser.add_argument("--auditors", type=int, default=0, help="for `capped --resnet`: at least one for each site")
     parser.add_argument("--workers-per-host", type=int, default=8, help="for `capped`, like the next two")
     parser.add_argument("--host-gigabits", type=float, default=2.0)
     parser.add_argument("--site-gigabits", type=float, default=1.0, help="for each pair of sites")
