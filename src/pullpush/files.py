@@ -142,8 +142,12 @@ def read_range(path: Path, offset: int = 0, size: int = -1) -> Bytes:
 
 def read_checked(path: Path) -> Bytes:
     """Returns what `write_checked` wrote. Raises IntegrityError if the file is missing or damaged."""
-    content = read_range(path)
+    return remove_digest(read_range(path), str(path))
+
+
+def remove_digest(content: Bytes, name: str) -> Bytes:
+    """Reverses `append_digest`. Raises IntegrityError, with the file's `name`, if the digest does not match."""
     payload = content[:-_DIGEST_SIZE]
     if blake3(payload.data).digest() != content[-_DIGEST_SIZE:].tobytes():
-        raise IntegrityError(f"{path} does not match its checksum")
+        raise IntegrityError(f"{name} does not match its checksum")
     return payload

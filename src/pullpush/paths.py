@@ -1,4 +1,4 @@
-"""Converts what a user gives as a path. A URL is never one: see journal/urls.md."""
+"""Converts what a user gives as a path. A URL is never one; see `parse_location` and journal/urls.md."""
 
 import os
 import re
@@ -18,8 +18,8 @@ def find_url_problem(text: str) -> str | None:
         return None
     scheme = text.partition(":")[0].strip()
     return (
-        f"{scheme}:... is a URL, and only local paths are supported; use a local path and copy the files with "
-        f"another tool, or write ./{scheme}:... for a local path of that name"
+        f"{scheme}:... is a URL, and only an archive or an exported model can be at one, given as a string in the form "
+        f"scheme://...; use a local path here, or write ./{scheme}:... for a local path of that name"
     )
 
 

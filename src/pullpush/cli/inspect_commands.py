@@ -19,10 +19,14 @@ if TYPE_CHECKING:
     from pullpush.client import Client
     from pullpush.inspection.run_files import RunFiles
     from pullpush.protocol.records import Record
+    from pullpush.storage.remote_files import Location
 
 RunPath = Annotated[
     Path,
     typer.Argument(metavar="RUN", parser=parse_path, help="A cluster file, a run's output directory or an archive."),
+]
+RunLocation = Annotated[
+    str, typer.Argument(metavar="RUN", help="A cluster file, a run's output directory, or an archive or its URL.")
 ]
 Output = Annotated[Path, create_path_option("The file to write.", "--output", "-o")]
 Overwrite = Annotated[bool, typer.Option("--overwrite", help="Replace the file, whatever it holds.")]
@@ -59,8 +63,10 @@ def log(
 
 
 def export(
-    run: RunPath = _DEFAULT_RUN,
-    output: Output = Path("model.safetensors"),
+    run: RunLocation = CLUSTER_FILE_NAME,
+    output: Annotated[
+        str, typer.Option("--output", "-o", metavar="PATH|URL", help="The file to write.")
+    ] = "model.safetensors",
     round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the head.")] = None,
     best: Annotated[bool, typer.Option("--best", help="The round with the best evaluation.")] = False,
     overwrite: Overwrite = False,
@@ -68,19 +74,21 @@ def export(
 ) -> None:
     """Write a committed model as safetensors, after checking its hash. Without --round, the gate must accept it."""
     from pullpush.inspection.promotion import Gate
+    from pullpush.storage.remote_files import parse_location
 
-    with _open_run(run) as (client, files), _explain_write_errors(output):
+    location = parse_location(output)
+    with _open_run(run) as (client, files), _explain_write_errors(location):
         if best and round_number is not None:
             raise ConfigError("give --best or --round, not both")
         if round_number is None:
             gate = Gate(client, files)
             round_number = gate.find_best_round() if best else gate.check_export()
-        record = client.export(output, round_number, overwrite=overwrite)
-    _print_commit(as_json, record, f"Exported round {record.round} to {output}", path=str(output))
+        record = client.export(location, round_number, overwrite=overwrite)
+    _print_commit(as_json, record, f"Exported round {record.round} to {location}", path=str(location))
 
 
 def verify(
-    run: RunPath = _DEFAULT_RUN,
+    run: RunLocation = CLUSTER_FILE_NAME,
     last_round: Annotated[
         int | None, typer.Option(min=0, help="Where the rounds must end. An archive without an index gets one.")
     ] = None,
@@ -105,17 +113,19 @@ def verify(
 
 
 def archive(
-    run: RunPath,
-    directory: Annotated[
-        Path,
-        typer.Argument(metavar="DIRECTORY", parser=parse_path, help="A new directory, or an earlier archive."),
-    ],
+    run: RunLocation,
+    directory: Annotated[str, typer.Argument(metavar="DIRECTORY|URL", help="A new one, or an earlier archive.")],
+    follow: Annotated[bool, typer.Option("--follow", "-f", help="Copy each new round until the run ends.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Copy every committed round to a directory that the other commands can read with no server up."""
-    with _open_run(run) as (client, _), _explain_write_errors(directory):
-        record = client.archive(directory)
-    _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {directory}", path=str(directory))
+    """Copy every committed round to a directory or a URL, from which it can be read with no server up."""
+    from pullpush.inspection.promotion import Gate
+    from pullpush.storage.remote_files import parse_location
+
+    location = parse_location(directory)
+    with _open_run(run) as (client, files), _explain_write_errors(location):
+        record = client.archive(location, follow=follow, wait_for_evaluations=Gate(client, files).wait_for_verdict)
+    _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {location}", path=str(location))
 
 
 def revoke(run: RunPath, workers: WorkerTargets, as_json: AsJson = False) -> None:
@@ -210,17 +220,19 @@ def metrics(
 
 
 @contextlib.contextmanager
-def _open_run(run: Path, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
+def _open_run(run: Path | str, timeout_seconds: float = 30) -> Iterator[tuple["Client", "RunFiles"]]:
     from pullpush.client import Client
     from pullpush.inspection.run_files import RunFiles
+    from pullpush.storage.remote_files import parse_location
 
-    files = RunFiles.locate(run)
-    with Client(files.source, timeout_seconds=timeout_seconds) as client:
-        yield client, files
+    location = parse_location(run)
+    files = RunFiles.locate(location) if isinstance(location, Path) else None
+    with Client(files.source if files else location, timeout_seconds=timeout_seconds) as client:
+        yield client, files or RunFiles.locate(client.path)
 
 
 @contextlib.contextmanager
-def _explain_write_errors(path: Path) -> Iterator[None]:
+def _explain_write_errors(path: "Location") -> Iterator[None]:
     try:
         yield
     except OSError as error:

@@ -17,6 +17,12 @@ def create_path_option(help_text: str, *names: str) -> Any:
     return typer.Option(*names, metavar="PATH", parser=parse_path, help=help_text)
 
 
+def _download_model(location: str) -> Path:
+    from pullpush.storage.remote_files import download_model
+
+    return download_model(location)
+
+
 def _find_cluster_file(path: Path) -> Path:
     """A path that does not exist yet, as for `init`, names a directory unless it has a suffix."""
     is_directory = path.is_dir() or not (path.suffix or path.exists())
@@ -35,7 +41,9 @@ ClusterFilePath = Annotated[
 Command = Annotated[list[str], typer.Argument(metavar="-- COMMAND...", help="The training command.")]
 Quorum = Annotated[int | None, typer.Option(min=1, help="Contributions that a round needs (Q).")]
 FinishBy = Annotated[str | None, typer.Option(help="A deadline, such as 7h30m, 06:00 or 2030-01-31T06:00+01:00.")]
-InitialModel = Annotated[Path | None, create_path_option("A safetensors file to start from.")]
+InitialModel = Annotated[
+    Path | None, typer.Option(metavar="PATH|URL", parser=_download_model, help="A model file to start from.")
+]
 BatchNormStart = Annotated[
     Literal["keep", "reset"] | None,
     typer.Option(

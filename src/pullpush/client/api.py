@@ -6,8 +6,10 @@ import operator
 import time
 from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
-from typing import TYPE_CHECKING, Self
+from pathlib import Path
+from typing import Self
 
+from pullpush.client.archiver import Archiver, open_destination
 from pullpush.client.copies import check_copies
 from pullpush.client.evaluations import publish_evaluation_lines, read_evaluation_lines
 from pullpush.client.local_copy import (
@@ -22,9 +24,8 @@ from pullpush.client.operations import call_leader, resume_replicas
 from pullpush.client.reader import RunReader
 from pullpush.client.revocations import read_run_revocations
 from pullpush.concurrency import RETRY_SECONDS
-from pullpush.config import CLUSTER_FILE_NAME, Config
+from pullpush.config import Config
 from pullpush.errors import ConfigError, IntegrityError, RefusedError, RunFailedError, UnavailableError
-from pullpush.paths import parse_path
 from pullpush.protocol import roster_changes, routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.membership import Membership
@@ -37,18 +38,13 @@ from pullpush.storage.archive import (
     check_archived_evaluations,
     declare_archive_end,
     is_replica_directory,
-    lock_archive,
-    write_archive,
 )
 from pullpush.storage.export import check_export_path, write_export
 from pullpush.storage.failure_file import read_failure_file, remove_failure_file
 from pullpush.storage.head import UnknownHeadError
 from pullpush.storage.model_average import write_average
+from pullpush.storage.remote_files import RemoteLocation, parse_location, stage_file
 from pullpush.storage.sources import RECORD_BATCH_SIZE
-from pullpush.storage.store import Store
-
-if TYPE_CHECKING:
-    from pullpush.storage.model_state import ModelState
 
 _FAILURE_POLL_SECONDS = 2.0
 
@@ -56,7 +52,7 @@ _logger = logging.getLogger(__name__)
 
 
 class Client:
-    """A blocking reader of a live run (give its cluster file) or of an archive (give its directory).
+    """A blocking reader of a live run (give its cluster file) or of an archive (give its directory or URL).
 
     A run on one host whose replicas are all stopped is read from their directories, which state a head only if it
     is final. A read that cannot be answered correctly within `timeout_seconds` raises UnavailableError. A record that
@@ -64,8 +60,8 @@ class Client:
     thread at a time.
     """
 
-    def __init__(self, path: str | PathLike[str] | Config, *, timeout_seconds: float = 30) -> None:
-        self._reader = RunReader(path if isinstance(path, Config) else parse_path(path), timeout_seconds)
+    def __init__(self, path: str | PathLike[str] | RemoteLocation | Config, *, timeout_seconds: float = 30) -> None:
+        self._reader = RunReader(path if isinstance(path, Config) else parse_location(path), timeout_seconds)
         self._models = ModelLoader(self._reader)
 
     def __enter__(self) -> Self:
@@ -78,6 +74,11 @@ class Client:
     def config(self) -> Config | None:
         """The newest valid version of the cluster file; None for an archive."""
         return self._reader.config
+
+    @property
+    def path(self) -> Path:
+        """The cluster file or the archive. For an archive at a URL, a temporary copy of it without the rounds."""
+        return self._reader.path
 
     def find_external_source(self) -> str | None:
         """Returns what `verify` reads if the given directory does not store the rounds: "servers", or a directory."""
@@ -115,28 +116,34 @@ class Client:
         self._load_round(round_number)
         return {name: array.copy() for name, array in self._models.get_state().get_tensors().items()}
 
-    def export(self, path: str | PathLike[str], round_number: int | None = None, *, overwrite: bool = False) -> Record:
-        """Writes a round's model as a safetensors file and returns its record.
+    def export(
+        self, path: str | PathLike[str] | RemoteLocation, round_number: int | None = None, *, overwrite: bool = False
+    ) -> Record:
+        """Writes a round's model as a safetensors file, which may be at a URL, and returns its record.
 
         Without `overwrite`, raises ConfigError if `path` holds anything but this run's export of this or a prior round.
         """
-        path = parse_path(path)
+        location = parse_location(path)
         record = self._load_round(round_number)
-        if not overwrite:
-            check_export_path(path, record.round, lambda number: self.get_records(number, number)[0])
-        write_export(path, self._models.get_state(), record)
+        with stage_file(location, is_read=not overwrite) as local_path:
+            if not overwrite:
+                check_export_path(local_path, record.round, lambda number: self.get_records(number, number)[0])
+            write_export(local_path, self._models.get_state(), record)
         return record
 
     def export_average(
-        self, path: str | PathLike[str], round_count: int, last_round: int | None = None, *, overwrite: bool = False
+        self,
+        path: str | PathLike[str] | RemoteLocation,
+        round_count: int,
+        last_round: int | None = None,
+        *,
+        overwrite: bool = False,
     ) -> Record:
         """Writes the mean of the `round_count` models up to `last_round`, by default the head, and returns its record.
 
         Without `overwrite`, raises ConfigError if `path` exists.
         """
-        path = parse_path(path)
-        if path.exists() and not overwrite:
-            raise ConfigError(f"{path} exists, so it is not replaced by an average; move it, or choose another path")
+        location = parse_location(path)
         last = self._load_round(last_round)
         # Round 0 is untrained, and the models before a calibration round have another scale.
         records = self.get_records(0, last.round)
@@ -144,7 +151,12 @@ class Client:
         if not 1 <= round_count <= (limit := last.round - max(rebased, default=0)):
             raise ConfigError(f"an average up to round {last.round} can have 1 to {limit} rounds, not {round_count}")
         rounds = range(last.round + 1 - round_count, last.round + 1)
-        write_average(path, map(self._replay_round, rounds), f"{rounds[0]}-{rounds[-1]}")
+        with stage_file(location, is_read=not overwrite) as local_path:
+            if local_path.exists() and not overwrite:
+                raise ConfigError(
+                    f"{local_path} exists, so it is not replaced by an average; move it, or choose another path"
+                )
+            write_average(local_path, map(self._models.replay_round, rounds), f"{rounds[0]}-{rounds[-1]}")
         return last
 
     def _load_round(self, round_number: int | None) -> Record:
@@ -155,7 +167,7 @@ class Client:
             check_archive_end(store, record)
             if is_replica_directory(store):
                 raise UnknownHeadError(
-                    f"{store.directory} is one replica's directory, and its last round, {record.round}, is not final, "
+                    f"{store.location} is one replica's directory, and its last round, {record.round}, is not final, "
                     f"so the run may have later rounds; name a round, as with `export --round {record.round}`"
                 )
         return record
@@ -206,7 +218,7 @@ class Client:
         yield from verify_rounds(self._reader.run_read, slicing, records, stores, is_archive=not self.config)
         if last_round is not None and last_round != records[-1].round:
             raise (IntegrityError if last_round > records[-1].round else ConfigError)(
-                f"the rounds of {self._reader.path} end at round {records[-1].round}, expected {last_round}"
+                f"the rounds of {self._reader.location} end at round {records[-1].round}, expected {last_round}"
             )
         if not self.config:
             (check_archive_end if last_round is None else declare_archive_end)(self._reader.stores[0], records[-1])
@@ -233,38 +245,26 @@ class Client:
                 _logger.warning("Waiting, since %s", error)
             poll()
 
-    def archive(self, directory: str | PathLike[str]) -> Record:
-        """Copies the run to `directory`, or extends and repairs an earlier copy there. Returns the last record."""
-        directory = parse_path(directory)
-        if directory.resolve() in [store.directory.resolve() for store in self._reader.stores]:
-            raise ConfigError(f"{directory} is where this run is read from; archive into another directory")
-        records = self._reader.get_committed_records()
-        if not self.config:
-            check_archive_end(self._reader.stores[0], records[-1])
-        cluster_file = self.config.path if self.config else self._reader.path / CLUSTER_FILE_NAME
-        slicing = self._models.get_state().slicing
-        store = Store(directory, bypass_page_cache=True)
-        with lock_archive(store.directory):
-            # Another process may have copied later rounds meanwhile.
-            if self._reader.find_last_committed()[0].round > records[-1].round:
-                records = self._reader.get_committed_records()
-            write_archive(
-                store,
-                self._reader.run_read,
-                slicing,
-                records,
-                self._reader.get_timings(),
-                self.read_evaluation_lines(),
-                cluster_file,
-                self._replay_round,
-                self.get_revocations(),
-                self.config,
-            )
-        return records[-1]
+    def archive(
+        self,
+        directory: str | PathLike[str] | RemoteLocation,
+        *,
+        follow: bool = False,
+        wait_for_evaluations: Callable[[Record], object] = lambda record: None,
+    ) -> Record:
+        """Copies the run to a directory or a URL, or extends and repairs an earlier copy. Returns the last record.
 
-    def _replay_round(self, round_number: int) -> "ModelState":
-        self._models.load_round(round_number)
-        return self._models.get_state()
+        With `follow`, it waits through outages and copies each later round. It then calls `wait_for_evaluations` with
+        the final record before the last copy, or raises RunFailedError once a failed run is copied.
+        """
+        location = parse_location(directory)
+        if not (follow and self.config):  # Before a directory is created.
+            record, _ = self._reader.find_last_committed()
+            if not self.config:
+                check_archive_end(self._reader.stores[0], record)
+        with open_destination(self._reader, location) as store:
+            archiver = Archiver(self, self._reader, self._models, store)
+            return archiver.follow_run(wait_for_evaluations) if follow and self.config else archiver.copy_run()
 
     def get_revocations(self) -> set[str | int]:
         """Returns the revoked hosts that this machine's files and the replicas that answer hold, in a record or not.

@@ -16,6 +16,8 @@ from pullpush.storage.store import Store
 
 def list_local_stores(reader: RunReader) -> list[Store]:
     """Returns the archive or the replicas' directories, or nothing if the rounds are stored on other hosts."""
+    if reader.remote_store:
+        return [reader.remote_store]
     directories = [reader.path]
     if config := reader.config:
         if has_foreign_data(config):
@@ -44,7 +46,7 @@ def select_stored_records(stores: Sequence[Store], records: Sequence[Record]) ->
     stored_records = list(records[: last_round + 1])
     for record in stored_records:
         if not any(store.find_record(record.round) == record for store in stores):
-            directories = ", ".join(str(store.directory) for store in stores)
+            directories = ", ".join(store.location for store in stores)
             raise IntegrityError(f"the committed record of round {record.round} is missing or damaged in {directories}")
     return stored_records
 

@@ -30,6 +30,11 @@ class ModelLoader:
             self._state = ModelState(Slicing(manifest))
         return self._state
 
+    def replay_round(self, round_number: int) -> "ModelState":
+        """Returns the state after `load_round`."""
+        self.load_round(round_number)
+        return self.get_state()
+
     def load_round(self, round_number: int | None) -> Record:
         """Sets the state to a round's model, by default the head's, and returns that round's record."""
         from pullpush.storage.model_state import ModelState

@@ -6,7 +6,6 @@ import logging
 import operator
 import time
 from collections.abc import Callable, Coroutine
-from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 from pullpush.concurrency import RETRY_SECONDS, LoopThread, race, start_task
@@ -25,6 +24,8 @@ from pullpush.storage.head import (
     read_stored_head,
 )
 from pullpush.storage.record_chain import RecordChain
+from pullpush.storage.remote_files import Location, RemoteLocation
+from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
 from pullpush.storage.sources import NoIntactCopyError, Source
 from pullpush.storage.store import Store
@@ -38,7 +39,13 @@ _logger = logging.getLogger(__name__)
 class RunReader:
     """Reads from the replicas while they answer, and otherwise from the directories on this machine."""
 
-    def __init__(self, path: Path | Config, timeout_seconds: float) -> None:
+    def __init__(self, path: Location | Config, timeout_seconds: float) -> None:
+        self.remote_store = None
+        self.location = str(path.path if isinstance(path, Config) else path)
+        """How messages name the run."""
+        if isinstance(path, RemoteLocation):
+            self.remote_store = RemoteStore(path)
+            path = self.remote_store.directory
         self.path = path.path if isinstance(path, Config) else path
         self._timeout_seconds = timeout_seconds
         self._transport: Transport | None = None
@@ -63,7 +70,7 @@ class RunReader:
         """The archive, or the directories of a one-host run's replicas as its cluster file lists them now."""
         config = self.config
         if config is None:
-            return [Store(self.path)]
+            return [self.remote_store or Store(self.path)]
         replicas = config.get_servers("replica") if config.is_single_host else []
         return [Store(config.get_data_directory(replica.name)) for replica in replicas]
 
@@ -75,6 +82,8 @@ class RunReader:
     def close(self) -> None:
         """Closes the connections."""
         self._thread.close(self._transport.close if self._transport else None)
+        if self.remote_store:
+            self.remote_store.close()
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         """Runs `coroutine` once, on the event loop that owns the connections."""
@@ -120,12 +129,12 @@ class RunReader:
             self.replicas = ReplicaSource(self._transport)
             start_task(self._transport.follow_config(is_reader=True))
         elif self.stores[0].find_last_round() < 0:
-            raise ConfigError(f"{self.path} holds no committed round; give a cluster file or an archive")
+            raise ConfigError(f"{self.location} holds no committed round; give a cluster file or an archive")
 
     def get_transport(self) -> Transport:
         """Raises UnavailableError for an archive."""
         if self._transport is None:
-            raise UnavailableError(f"{self.path} is an archive, which has no servers")
+            raise UnavailableError(f"{self.location} is an archive, which has no servers")
         return self._transport
 
     def run_read(self, read: Callable[[Source], Coroutine[Any, Any, _Result]], *, refresh: bool = True) -> _Result:

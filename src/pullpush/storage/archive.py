@@ -7,7 +7,7 @@ import fcntl
 import itertools
 import logging
 import os
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -84,11 +84,14 @@ def write_archive(
     replay_round: Callable[[int], ModelState],
     revoked: Collection[Revocation],
     last_valid_config: Config | None,
+    copied_count: int = 0,
 ) -> None:
     """Copies each of `records` that is missing or damaged in `store`, and the files beside `cluster_file`.
 
     `replay_round` rebuilds a snapshot that cannot be read. `revoked` includes the revocations that are in no record.
     Raises ConfigError, before it writes anything, if `store` holds anything but an earlier copy of `records`.
+    `copied_count` is the number of rounds that the previous call has copied. Those are not read again, and the
+    archive then stays complete, at some round, if this call is interrupted.
     """
 
     def copy_round(record: Record) -> None:
@@ -108,11 +111,21 @@ def write_archive(
                 raise
             return replay_round(commit.round).get_snapshot_part(commit.round, index)
 
-    _check_destination(store, records)
-    store.create()
+    def copy_rounds(rounds: Iterable[int]) -> None:
+        for record in (records[number] for number in rounds):
+            if not _is_round_intact(store, slicing, record):
+                copy_round(record)
+
+    if not copied_count:
+        _check_destination(store, records)
+        store.create()
     with contextlib.suppress(IntegrityError):
         revoked = {*revoked, *read_archived_revocations(store)}
-    _write_index(store, records[-1], None if evaluation_lines is None else len(evaluation_lines), revoked)
+    evaluation_count = None if evaluation_lines is None else len(evaluation_lines)
+    if copied_count:
+        copy_rounds(sorted({*store.find_missing_rounds(slicing, copied_count - 1), *range(copied_count, len(records))}))
+    else:
+        _write_index(store, records[-1], evaluation_count, revoked)
     last_valid_config = last_valid_config and _restore_fixed_settings(last_valid_config, records[0])
     if cluster_file.exists():
         _copy_cluster_file(cluster_file, store.directory / CLUSTER_FILE_NAME, last_valid_config, records[0])
@@ -124,9 +137,11 @@ def write_archive(
         write_durably(store.directory / source.name, [source.read_bytes()])
     timings_by_round = {entry.round: entry for entry in (*store.read_timings(), *timings)}
     store.write_timings([timings_by_round[number] for number in sorted(timings_by_round) if number < len(records)])
-    for record in records:
-        if not _is_round_intact(store, slicing, record):
-            copy_round(record)
+    store.publish_files()
+    if copied_count:
+        _write_index(store, records[-1], evaluation_count, revoked)
+    else:
+        copy_rounds(range(len(records)))
 
 
 def check_archive_index(store: Store) -> None:
@@ -135,10 +150,10 @@ def check_archive_index(store: Store) -> None:
         return
     if (last_round := store.find_last_round()) < index.round:
         raise IntegrityError(
-            f"the archive {store.directory} is incomplete: it ends at round {last_round} of {index.round}; {_REMEDY}"
+            f"the archive {store.location} is incomplete: it ends at round {last_round} of {index.round}; {_REMEDY}"
         )
     if store.read_record(index.round).commit.model_hash != index.model_hash:
-        raise IntegrityError(f"round {index.round} in {store.directory} does not match {INDEX_FILE_NAME}; {_REMEDY}")
+        raise IntegrityError(f"round {index.round} in {store.location} does not match {INDEX_FILE_NAME}; {_REMEDY}")
     check_descent_from_index(store, last_round)
 
 
@@ -154,7 +169,7 @@ def check_descent_from_index(store: Store, round_number: int) -> None:
             check_parent(store.read_record(number).commit, store.read_record(number + 1).commit)
         except IntegrityError as error:
             raise IntegrityError(
-                f"{error}; {store.directory / INDEX_FILE_NAME} ends at round {index.round}, so later rounds may remain "
+                f"{error}; {store.location}/{INDEX_FILE_NAME} ends at round {index.round}, so later rounds may remain "
                 "from another archive; copy each archive to an empty directory"
             ) from None
 
@@ -165,14 +180,14 @@ def check_archived_evaluations(store: Store) -> None:
         lines = read_lines(store.directory / EVALUATIONS_FILE_NAME)
         if lines is None or len(lines) < index.evaluation_count:
             raise IntegrityError(
-                f"the archive {store.directory} is incomplete: {EVALUATIONS_FILE_NAME} is missing, or has fewer than "
+                f"the archive {store.location} is incomplete: {EVALUATIONS_FILE_NAME} is missing, or has fewer than "
                 f"{index.evaluation_count} lines; {_REMEDY}"
             )
 
 
 def is_replica_directory(store: Store) -> bool:
     """Returns whether `store` has a rule's state, which only a replica writes."""
-    return any(store.rounds_directory.glob("*.filter"))
+    return any(name.endswith(".filter") for name in store.list_round_files())
 
 
 def check_archive_end(store: Store, last_record: Record) -> None:
@@ -182,7 +197,7 @@ def check_archive_end(store: Store, last_record: Record) -> None:
     """
     if _lacks_end(store, last_record):
         raise IntegrityError(
-            f"the archive {store.directory} may be incomplete: its last round, {last_record.round}, is not final, and "
+            f"the archive {store.location} may be incomplete: its last round, {last_record.round}, is not final, and "
             f"it has no {INDEX_FILE_NAME}; {_REMEDY}, or, if you know its intended last round N, run "
             "`pullpush verify --last-round N`"
         )
@@ -209,6 +224,7 @@ def _write_index(
         evaluation_count=evaluation_count,
     )
     write_durably(store.directory / INDEX_FILE_NAME, [msgspec.json.encode(index), b"\n"])
+    store.publish_files()
 
 
 def read_archived_revocations(store: Store) -> tuple[Revocation, ...]:
@@ -221,30 +237,30 @@ def _read_index(store: Store) -> ArchiveIndex | None:
     try:
         return msgspec.json.decode(path.read_bytes(), type=ArchiveIndex) if path.exists() else None
     except ValueError as error:
-        raise IntegrityError(f"{path} is damaged: {error}; {_REMEDY}") from None
+        raise IntegrityError(f"{store.describe_path(path)} is damaged: {error}; {_REMEDY}") from None
 
 
 def _check_destination(store: Store, records: Sequence[Record]) -> None:
-    directory = store.directory
+    location = store.location
     last_round = store.find_last_round()
     index = None
     with contextlib.suppress(IntegrityError):
         index = _read_index(store)
     if last_round < 0 and not (index and store.rounds_directory.is_dir()):
-        if (directory / CLUSTER_FILE_NAME).exists():
-            raise ConfigError(f"{directory} is the output directory of a run; archive into another directory")
+        if (store.directory / CLUSTER_FILE_NAME).exists():
+            raise ConfigError(f"{location} is the output directory of a run; archive into another directory")
         for name in (INDEX_FILE_NAME, EVALUATIONS_FILE_NAME, TIMINGS_FILE_NAME):
-            if (directory / name).exists():
-                raise ConfigError(f"{directory} has {name} but is not an archive; choose an empty directory")
+            if (store.directory / name).exists():
+                raise ConfigError(f"{location} has {name} but is not an archive; choose an empty directory")
     for record in records[: last_round + 1]:
         with contextlib.suppress(IntegrityError):  # A damaged record is copied again.
             if store.read_record(record.round) != record:
                 raise ConfigError(
-                    f"{directory} already holds another run: round {record.round} differs; choose an empty directory"
+                    f"{location} already holds another run: round {record.round} differs; choose an empty directory"
                 )
     if (newest_round := max(last_round, index.round if index else -1)) >= len(records):
         raise ConfigError(
-            f"{directory} is an archive up to round {newest_round}, but this run ends at round {records[-1].round}; "
+            f"{location} is an archive up to round {newest_round}, but this run ends at round {records[-1].round}; "
             "choose an empty directory"
         )
 
@@ -252,8 +268,8 @@ def _check_destination(store: Store, records: Sequence[Record]) -> None:
 def _is_round_intact(store: Store, slicing: Slicing, record: Record) -> bool:
     try:
         store.read_record(record.round)
-        for index in range(len(record.commit.aggregate_hashes)):
-            store.read_aggregate(slicing, record.commit, index)
+        if record.round:
+            store.read_whole_aggregate(slicing, record.commit)
         for index in slicing.list_stored_parts(record.round):
             store.read_snapshot_part(record.commit, index)
     except IntegrityError:
@@ -315,7 +331,7 @@ def _copy_cluster_file(source: Path, target: Path, last_valid_config: Config | N
     if not is_valid and last_valid_config:
         last_valid_config.document.save(target)
     elif last_valid_config and (restored := _restore_fixed_settings(config, first_record)) is not config:
-        _logger.warning("%s changes settings that round 0 has fixed, so %s gets the run's values", source, target)
+        _logger.warning("%s changes settings that round 0 has fixed, so the archive gets the run's values", source)
         restored.document.save(target)
     elif is_valid or not target.exists():
         write_durably(target, [content])

@@ -20,12 +20,14 @@ _Result = TypeVar("_Result")
 
 
 class DirectorySource(Source):
-    """Reads from the first of several local directories that has an intact copy."""
+    """Reads from the first of several stores that has an intact copy."""
 
     def __init__(self, stores: Sequence[Store]) -> None:
         self.stores = stores
 
     async def _read_from_any(self, read: Callable[[Store], _Result]) -> _Result:
+        if len(self.stores) == 1:  # It may be at a URL, whose outage is no damage.
+            return await asyncio.to_thread(read, self.stores[0])
         try:
             return await try_each(self.stores, lambda store: asyncio.to_thread(read, store))
         except UnavailableError as error:
@@ -34,7 +36,7 @@ class DirectorySource(Source):
     async def read_records(self, first: int, last: int) -> list[Record]:
         rounds = range(first, last + 1)
         try:
-            return await self._read_from_any(lambda store: [store.read_record(number) for number in rounds])
+            return await self._read_from_any(lambda store: store.read_records(rounds))
         except IntegrityError:
             if first == last:
                 raise
@@ -45,9 +47,7 @@ class DirectorySource(Source):
 
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
         try:  # One hop to a thread, which costs more than reading a small slice.
-            return await self._read_from_any(
-                lambda store: [store.read_aggregate(slicing, commit, index) for index in slicing.indices]
-            )
+            return await self._read_from_any(lambda store: store.read_whole_aggregate(slicing, commit))
         except IntegrityError:
             return await super().read_aggregate(slicing, commit)
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -20,7 +20,7 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
     from pullpush.storage.model_state import Slicing
 
 TIMINGS_FILE_NAME = "timings.jsonl"
-_WRITE_THREAD_COUNT = 16
+THREAD_COUNT = 16
 
 
 class Store:
@@ -31,6 +31,8 @@ class Store:
 
     def __init__(self, directory: Path, *, bypass_page_cache: bool = False) -> None:
         self.directory = directory
+        self.location = str(directory)
+        """How messages name the store."""
         self._bypass_page_cache = bypass_page_cache
         self.rounds_directory = directory / "rounds"
         self._timings_path = directory / TIMINGS_FILE_NAME
@@ -47,23 +49,39 @@ class Store:
         """Returns the path of one of a round's files."""
         return self.rounds_directory / f"{round_number:08}.{suffix}"
 
-    def _prepare_read(self, round_number: int, suffix: str) -> Path:
-        path = self.get_path(round_number, suffix)
+    def describe_path(self, path: Path) -> str:
+        """Returns how messages name a file under `directory`."""
+        return f"{self.location}/{path.relative_to(self.directory)}"
+
+    def publish_files(self) -> None:
+        """Stores the files that were written to `directory` without this class. A local directory has them already."""
+
+    def _read_file(self, path: Path, offset: int = 0, size: int = -1) -> Bytes:
         if self._bypass_page_cache:
             files.evict_from_page_cache(path)
-        return path
+        return files.read_range(path, offset, size)
+
+    def _read_checked(self, path: Path) -> Bytes:
+        return files.remove_digest(self._read_file(path), self.describe_path(path))
+
+    def _write_file(self, path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+        files.write_durably(path, pieces)
+
+    def list_round_files(self) -> list[str]:
+        """Returns the names of the rounds' files."""
+        try:
+            return os.listdir(self.rounds_directory)
+        except (FileNotFoundError, NotADirectoryError):
+            return []
 
     def find_last_round(self) -> int:
         """Returns the highest round with a record file, or -1."""
-        try:
-            names = os.listdir(self.rounds_directory)
-        except (FileNotFoundError, NotADirectoryError):
-            return -1
+        names = self.list_round_files()
         return max((int(name[:8]) for name in names if name.endswith(".record") and name[:8].isdigit()), default=-1)
 
     def find_missing_rounds(self, slicing: Slicing, last_round: int) -> set[int]:
         """Returns the rounds up to `last_round` that lack a file. It reads only the files' names."""
-        names = set(os.listdir(self.rounds_directory))
+        names = set(self.list_round_files())
 
         def has_payloads(round_number: int, prefix: str) -> bool:
             suffixes = [f"snapshot{index}" for index in slicing.list_stored_parts(round_number)]
@@ -78,15 +96,17 @@ class Store:
 
     def write_records(self, records: Sequence[Record]) -> None:
         """Stores the records in any order, with concurrent calls of fsync."""
-        with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as pool:
+        with ThreadPoolExecutor(THREAD_COUNT) as pool:
             list(pool.map(self.write_record, records))
 
     def write_record(self, record: Record) -> None:
         """Stores a record. Raises IntegrityError if its round has another intact one."""
         path = self.get_path(record.round, "record")
         if self.find_record(record.round) not in (None, record):
-            raise IntegrityError(f"{path} holds another record of round {record.round}, which is not replaced")
-        files.write_checked(path, [msgspec.json.encode(record)])
+            raise IntegrityError(
+                f"{self.describe_path(path)} holds another record of round {record.round}, which is not replaced"
+            )
+        self._write_file(path, files.append_digest([msgspec.json.encode(record)]))
 
     def find_record(self, round_number: int) -> Record | None:
         """Returns a round's record, or None if it is missing or damaged."""
@@ -96,40 +116,52 @@ class Store:
 
     def read_record(self, round_number: int) -> Record:
         """Returns a round's record."""
-        path = self._prepare_read(round_number, "record")
-        record = msgspec.json.decode(files.read_checked(path).data, type=Record)
+        path = self.get_path(round_number, "record")
+        record = msgspec.json.decode(self._read_checked(path).data, type=Record)
         if record.round != round_number:
-            raise IntegrityError(f"{path} holds the record of round {record.round}")
+            raise IntegrityError(f"{self.describe_path(path)} holds the record of round {record.round}")
         if record.manifest and record.manifest.format_version > FORMAT_VERSION:
             version = record.manifest.format_version
-            raise ConfigError(f"{path} has format version {version}; this release reads up to {FORMAT_VERSION}")
+            raise ConfigError(
+                f"{self.describe_path(path)} has format version {version}; this release reads up to {FORMAT_VERSION}"
+            )
         return record
+
+    def read_records(self, rounds: Iterable[int]) -> list[Record]:
+        """Returns the records of `rounds`."""
+        return list(map(self.read_record, rounds))
 
     def write_aggregate(self, round_number: int, attempt: str, payloads: Sequence[Bytes]) -> None:
         """Stores all slices of an attempt's aggregate. It is only a candidate until a record names the attempt."""
-        files.write_durably(self.get_path(round_number, f"{attempt}.aggregate"), payloads)
+        self._write_file(self.get_path(round_number, f"{attempt}.aggregate"), payloads)
 
     def read_candidate(self, slicing: Slicing, round_number: int, attempt: str, index: int) -> Bytes:
         """Returns one slice of an attempt's aggregate. The caller must check it against the record's hash."""
         offset = sum(map(slicing.get_aggregate_size, range(index)))
-        path = self._prepare_read(round_number, f"{attempt}.aggregate")
-        return files.read_range(path, offset, slicing.get_aggregate_size(index))
+        path = self.get_path(round_number, f"{attempt}.aggregate")
+        return self._read_file(path, offset, slicing.get_aggregate_size(index))
 
     def read_aggregate(self, slicing: Slicing, commit: Commit, index: int) -> Bytes:
         """Returns one slice of a round's aggregate."""
-        payload = self.read_candidate(slicing, commit.round, commit.attempt, index)
+        return self._check_slice(commit, index, self.read_candidate(slicing, commit.round, commit.attempt, index))
+
+    def read_whole_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
+        """Returns all slices of a round's aggregate."""
+        return [self.read_aggregate(slicing, commit, index) for index in slicing.indices]
+
+    def _check_slice(self, commit: Commit, index: int, payload: Bytes) -> Bytes:
         if files.compute_hash(payload) != commit.aggregate_hashes[index]:
             path = self.get_path(commit.round, f"{commit.attempt}.aggregate")
-            raise IntegrityError(f"slice {index} of {path} does not match the hash in its record")
+            raise IntegrityError(f"slice {index} of {self.describe_path(path)} does not match the hash in its record")
         return payload
 
     def write_snapshot_part(self, commit: Commit, index: int, pieces: Sequence[Bytes]) -> None:
         """Stores one part of the state after `commit`."""
-        files.write_checked(self.get_path(commit.round, f"{commit.attempt}.snapshot{index}"), pieces)
+        self._write_file(self.get_path(commit.round, f"{commit.attempt}.snapshot{index}"), files.append_digest(pieces))
 
     def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
         """Returns one part of the state after `commit`."""
-        return files.read_checked(self._prepare_read(commit.round, f"{commit.attempt}.snapshot{index}"))
+        return self._read_checked(self.get_path(commit.round, f"{commit.attempt}.snapshot{index}"))
 
     def append_timings(self, timings: RoundTimings) -> None:
         """Stores a round's timings, without fsync."""

@@ -1,0 +1,78 @@
+"""An archive at a URL. See journal/object-storage.md."""
+
+from __future__ import annotations
+
+import fnmatch
+import tempfile
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Bytes
+from pullpush.config import CLUSTER_FILE_NAME
+from pullpush.errors import IntegrityError
+from pullpush.protocol.records import Commit, Record
+from pullpush.revocation_files import EARLIER_VERSION_PATTERNS
+from pullpush.storage.archive import EVALUATIONS_FILE_NAME, INDEX_FILE_NAME
+from pullpush.storage.remote_files import RemoteLocation
+from pullpush.storage.store import THREAD_COUNT, TIMINGS_FILE_NAME, Store
+
+if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
+    from pullpush.storage.model_state import Slicing
+
+_MIRRORED_PATTERNS = (
+    *(INDEX_FILE_NAME, CLUSTER_FILE_NAME, EVALUATIONS_FILE_NAME, TIMINGS_FILE_NAME, "decisions"),
+    *EARLIER_VERSION_PATTERNS,
+)
+
+
+class RemoteStore(Store):
+    """Reads and writes the rounds' files at the URL. `directory` is a temporary copy of the small files beside them."""
+
+    def __init__(self, remote: RemoteLocation) -> None:
+        self._remote = remote
+        self._temporary_directory = tempfile.TemporaryDirectory(prefix="pullpush-")
+        super().__init__(Path(self._temporary_directory.name))
+        self.location = str(remote)
+        self.rounds_directory.mkdir()
+        self._published: dict[str, bytes] = {}
+        for name in remote.list_names():
+            is_mirrored = any(fnmatch.fnmatchcase(name, pattern) for pattern in _MIRRORED_PATTERNS)
+            if is_mirrored and (content := remote.read_file(name)) is not None:
+                (self.directory / name).write_bytes(content)
+                self._published[name] = content
+
+    def close(self) -> None:
+        """Deletes `directory`."""
+        self._temporary_directory.cleanup()
+
+    def publish_files(self) -> None:
+        for path in sorted(filter(Path.is_file, self.directory.iterdir())):
+            if (content := path.read_bytes()) != self._published.get(path.name):
+                self._remote.write_file(content, path.name)
+                self._published[path.name] = content
+
+    def list_round_files(self) -> list[str]:
+        return self._remote.list_names(self.rounds_directory.name)
+
+    def _read_file(self, path: Path, offset: int = 0, size: int = -1) -> Bytes:
+        """Downloads the whole file, since some services refuse a range past the end of a truncated one."""
+        if (content := self._remote.read_file(path.relative_to(self.directory).as_posix())) is None:
+            raise IntegrityError(f"{self.describe_path(path)} is missing")
+        return np.frombuffer(content[offset : offset + size if size >= 0 else None], np.uint8).copy()
+
+    def _write_file(self, path: Path, pieces: Sequence[Bytes | bytes]) -> None:
+        content = b"".join(np.frombuffer(piece, np.uint8).data for piece in pieces)
+        self._remote.write_file(content, path.relative_to(self.directory).as_posix())
+
+    def read_records(self, rounds: Iterable[int]) -> list[Record]:
+        with ThreadPoolExecutor(THREAD_COUNT) as pool:
+            return list(pool.map(self.read_record, rounds))
+
+    def read_whole_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
+        content = self._read_file(self.get_path(commit.round, f"{commit.attempt}.aggregate"))
+        parts = np.split(content, np.cumsum([slicing.get_aggregate_size(index) for index in slicing.indices]))
+        return [self._check_slice(commit, index, parts[index].copy()) for index in slicing.indices]
