@@ -1,4 +1,4 @@
-# Each target sets up what it needs: the virtual environment in .venv/ and, for the tests, etcd in .tools/.
+# Each target sets up what it needs: the virtual environment in .venv/ and, for the tests, etcd and SeaweedFS in .tools/.
 # ARGS goes to the demo or to pytest, as in `make demo ARGS="--rule mean"`.
 
 PYTHON ?= python3
@@ -12,19 +12,19 @@ CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc 2>/dev/null || echo auto)
 PYTEST_OPTIONS := -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal
 # Package lists of our own, so that apt needs no root.
 APT := apt-get -qq -o Dir::State::Lists="$$PWD/lists" -o Dir::Cache="$$PWD/cache"
-export PATH := $(PATH):$(CURDIR)/.tools/etcd/usr/bin
+export PATH := $(PATH):$(CURDIR)/.tools/etcd/usr/bin:$(CURDIR)/.tools/seaweedfs/bin
 
-.PHONY: demo test test-lowest lint install etcd
+.PHONY: demo test test-lowest lint install etcd seaweedfs
 
 demo: $(INSTALLED)
 	$(BIN)/pullpush demo --byzantine 0.1 $(ARGS)
 
-test: $(FRAMEWORKS) etcd
+test: $(FRAMEWORKS) etcd seaweedfs
 	$(BIN)/pytest $(PYTEST_OPTIONS) $(ARGS)
 
 # The tests on the lowest version of each dependency that pyproject.toml allows, except torch: set TORCH for that.
 # Two versions of Numba would overwrite each other's cache.
-test-lowest: $(LOWEST)/.installed etcd
+test-lowest: $(LOWEST)/.installed etcd seaweedfs
 	NUMBA_CACHE_DIR="$(CURDIR)/$(LOWEST)/numba" $(LOWEST)/bin/pytest $(PYTEST_OPTIONS) $(ARGS)
 
 lint: $(FRAMEWORKS)
@@ -65,3 +65,10 @@ etcd:
 			--prefix "$(CURDIR)/.tools/etcd/usr" --override-channels --channel conda-forge etcd \
 		|| (echo "The tests need etcd 3.4 or later on PATH, or apt-get, micromamba or conda" >&2 && false)
 	@cd . && etcd --version
+
+# An S3-compatible server. Debian has no package of it.
+seaweedfs:
+	@command -v weed >/dev/null \
+		|| "$$(command -v micromamba || echo conda)" create --quiet --yes \
+			--prefix "$(CURDIR)/.tools/seaweedfs" --override-channels --channel conda-forge seaweedfs \
+		|| echo "Skipping the tests of object storage, which need SeaweedFS 4 on PATH, or micromamba or conda" >&2

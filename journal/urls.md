@@ -17,6 +17,8 @@
 A directory that an earlier release wrote under `s3:` opens as `./s3:/models/night`. `Path` drops the leading `./`, so the parser returns such a path as an absolute one, which passes a second check.
 The error names only the scheme, since a URL can hold a password.
 
+Since 0.4.0, archives and exported models can be at [real URLs](object-storage.md). Every other path, and every form but `scheme://`, is refused as before.
+
 **Limit.** A path that a program has joined, as `Path("out") / url`, has lost both signs. It is the local path that it appears to be.
 
 **Test.** `tests/cli/test_urls.py` finds the path parameters of all commands by their annotations, so a new option without the parser fails it.

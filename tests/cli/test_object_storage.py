@@ -1,6 +1,7 @@
 """Archives and exports at s3:// URLs, on a real server."""
 
 import json
+import shutil
 import signal
 import subprocess
 
@@ -18,6 +19,7 @@ from tests.inspection.commands import read_json, run_command
 from tests.inspection.histories import fork_history, read_files, read_records
 from tests.server.test_repair import STORED_RUN
 
+pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="needs SeaweedFS; run `make seaweedfs`")
 TENSORS = {"weight": np.zeros(300, np.float32)}
 
 
