@@ -85,19 +85,19 @@ def test_second_archive_command_waits_for_the_first(cluster, tmp_path, monkeypat
 
 
 def test_archive_command_that_was_overtaken_by_another_succeeds(cluster, tmp_path, monkeypatch):
-    """OTHER-45. The other one copies a round that committed after this one had read the records."""
+    """OTHER-45. The other one copies a round that committed after this one had read the head."""
     arguments = "archive", cluster.config.path, tmp_path / "archive"
-    get_committed_records = RunReader.get_committed_records
+    find_last_committed = RunReader.find_last_committed
 
     def read_before_other_command(reader):
         monkeypatch.undo()
-        records = get_committed_records(reader)
+        result = find_last_committed(reader)
         commit_round(cluster)
         run_command(*arguments)
-        return records
+        return result
 
     run_command("revoke", cluster.config.path, 1)  # Round 1 would wait for it.
-    monkeypatch.setattr(RunReader, "get_committed_records", read_before_other_command)
+    monkeypatch.setattr(RunReader, "find_last_committed", read_before_other_command)
     with pullpush.Client(cluster.config.path) as client:
         assert client.archive(tmp_path / "archive").round == 1
 
