@@ -112,8 +112,8 @@ def start_audited_run(directory, script, behaviors=(), *, model=None, **options)
         yield run
 
 
-def create_config(directory, local_steps=8):
+def create_config(directory, local_steps=8, rounds=5000):
     """Returns the cluster file of an audited run of three workers, whose servers are not started."""
-    run = RunSettings(rounds=5000, local_steps=local_steps)
+    run = RunSettings(rounds=rounds, local_steps=local_steps)
     with LocalCluster.create(directory, run, worker_count=3, auditor_count=1, algorithm=AUDITED_SETTINGS) as cluster:
         return cluster.config

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.audited_runs import create_config
+from pullpush.auditor.self_test import check_replay
 from tests.cli.commands import run_pullpush
 
 EXAMPLES = Path(__file__).parents[2] / "examples" / "frameworks"
@@ -52,6 +54,14 @@ def test_example_reaches_the_accuracy_of_its_plain_script(tmp_path, name):
     logs = [(tmp_path / "run" / "logs" / f"worker-{index}.log").read_text() for index in range(2)]
     assert not any("Traceback" in log for log in logs), logs
     accuracies = list(map(read_accuracy, logs))
-    print(name, read_accuracy(plain_output), accuracies)
     assert min(accuracies) > read_accuracy(plain_output) - 0.01 > 0.9
     assert name == "moving_average" or accuracies[0] == accuracies[1]
+
+
+@pytest.mark.parametrize("name", ["lightning", "transformers"])
+def test_trainer_can_be_audited_and_writes_no_checkpoint_in_a_replay(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    config = create_config(tmp_path / "run", local_steps=16, rounds=8)  # Each round is an epoch.
+    check_replay(config, [sys.executable, str(EXAMPLES / f"train_{name}.py")])
+    assert [*tmp_path.rglob("*.ckpt"), *tmp_path.rglob("checkpoint-*")] == []

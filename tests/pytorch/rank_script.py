@@ -25,7 +25,7 @@ def train(directory):
     distributed.init_process_group("gloo")
     rank, index = distributed.get_rank(), int(os.environ["PULLPUSH_WORKER_INDEX"])
     inputs, labels = create_samples(0, 4096)  # All workers have the same samples.
-    dataset = TensorDataset(inputs - 10, labels, torch.arange(len(labels)))
+    dataset = TensorDataset(inputs - 10 + 0.5 * (2 * rank - 1), labels, torch.arange(len(labels)))
     loader = DataLoader(dataset, 8, sampler=DistributedSampler(dataset))
     model = nn.parallel.DistributedDataParallel(create_classifier())
     average = AveragedModel(model.module, multi_avg_fn=get_ema_multi_avg_fn(0.9)) if rank == 0 else None

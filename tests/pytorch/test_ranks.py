@@ -10,9 +10,11 @@ import pytest
 import safetensors.torch
 import torch
 
+from harness.audited_runs import create_config
 from harness.clusters import LARGE_RUN_SETTINGS
 from harness.torch_training import create_classifier, create_samples, start_cluster
 from pullpush import Client
+from pullpush.auditor.self_test import check_replay
 from tests.cli.commands import run_pullpush
 from tests.pytorch import rank_script
 from tests.pytorch.rank_script import DIVERGED_ROUND, KILLED_ROUND
@@ -113,6 +115,10 @@ def check_final_model(directory):
     model.load_state_dict(exported)
     inputs, labels = create_samples(1000)
     assert (model(inputs - 10).argmax(1) == labels).float().mean() > 0.97
+    # The ranks' inputs are shifted by -0.5 and 0.5, and BatchNorm has measured both.
+    error = model[1].running_mean - model[0](inputs - 10).mean(0)
+    shift = 0.5 * model[0].weight.sum(1)
+    assert abs(error @ shift) < 0.5 * shift @ shift
     with Client(directory / "run" / "cluster.toml") as client:
         assert [len(record.sealed) for record in client.get_records(1)] == [2] * 8
 
@@ -142,3 +148,10 @@ def test_every_rank_refuses_what_would_make_the_ranks_differ(tmp_path):
     assert "find_unused_parameters=True" in first["frozen"]
     assert first["unused"] is None
     assert "SyncBatchNorm cannot use the fleet's statistics" in first["sync"]
+
+
+def test_three_ranks_replay_bit_for_bit(tmp_path, monkeypatch):
+    """From three ranks on, an all-reduce depends on DDP's buckets, which differ in a process's first step."""
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    script = Path(__file__).parents[2] / "examples" / "frameworks" / "train_ddp.py"
+    assert check_replay(create_config(tmp_path), [*TORCHRUN, "--nproc-per-node=3", str(script)])["rank count"] == "3"

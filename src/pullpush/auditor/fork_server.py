@@ -25,6 +25,7 @@ import msgspec
 
 from pullpush.errors import UnavailableError
 from pullpush.worker.environment import WORKER_INDEX_VARIABLE
+from pullpush.worker.process_group import isolate_process_group
 
 Script = Sequence[str] | Callable[[int], object]
 """The training command, or a function that trains as the worker with the given index."""
@@ -187,6 +188,7 @@ def _run_script(request: _Request, script: Script) -> None:
     with contextlib.suppress(OSError):  # If a hostile state exhausts the memory, the auditor itself must survive.
         Path("/proc/self/oom_score_adj").write_text("1000")
     os.environ.update(request.variables)
+    isolate_process_group()  # As `import pullpush` does in a worker.
     if callable(script):
         script(int(request.variables[WORKER_INDEX_VARIABLE]))
         return

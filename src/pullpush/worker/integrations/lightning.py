@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import sys
 from collections.abc import Callable
 from os import PathLike
@@ -11,6 +12,7 @@ import torch
 
 from pullpush.errors import ConfigError
 from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
+from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.patching import replace_attribute
 from pullpush.worker.torch.worker import Worker
 from pullpush.worker_status import record_config_errors, record_error
@@ -56,6 +58,9 @@ class LightningCallback(Callback):
         _check_trainer(trainer, pl_module)
         # On one device Lightning takes the launcher's RANK for its own, and would disable the loggers of workers >= 1.
         utilities.rank_zero_only.rank = trainer.global_rank  # type: ignore[attr-defined]
+        if REPLAY_DIRECTORY_VARIABLE in os.environ:  # An auditor needs only the steps, and must write no files.
+            trainer.limit_val_batches, trainer.loggers = 0, []
+            trainer.callbacks = [part for part in trainer.callbacks if not isinstance(part, callbacks.Checkpoint)]  # type: ignore[attr-defined]
         run = load_worker_config(self._cluster_file).run
         fit_loop = trainer.fit_loop
         self._epoch_count = fit_loop.max_epochs = max(fit_loop.max_epochs or 1, 1)

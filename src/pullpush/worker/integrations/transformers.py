@@ -3,15 +3,18 @@
 import contextlib
 import itertools
 import math
+import os
 from collections.abc import Callable
 from os import PathLike
 from typing import Any
 
 import transformers
 from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments
+from transformers.integrations.integration_utils import get_reporting_integration_callbacks
 
 from pullpush.errors import ConfigError
 from pullpush.worker.alone import announce_training_alone, is_alone, load_worker_config
+from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.patching import replace_attribute
 from pullpush.worker.torch.worker import Worker
 from pullpush.worker_status import record_config_errors
@@ -51,6 +54,11 @@ class TrainerCallback(transformers.TrainerCallback):
         run = load_worker_config(cluster_file).run
         self._epoch_count = 1 if arguments.max_steps > 0 else math.ceil(arguments.num_train_epochs)
         arguments.max_steps = run.total_steps
+        if REPLAY_DIRECTORY_VARIABLE in os.environ:  # An auditor needs only the steps, and must write no files.
+            arguments.eval_strategy = arguments.save_strategy = arguments.logging_strategy = "no"
+            arguments.eval_on_start = False
+            for callback_class in get_reporting_integration_callbacks(arguments.report_to):  # type: ignore[no-untyped-call]
+                trainer.remove_callback(callback_class)
         for name, method in ("set_initial_training_values", self._compute_limits), ("_run_epoch", self._run_epoch):
             self._patches.enter_context(replace_attribute(trainer, name, method))
 
@@ -71,6 +79,7 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
         self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
+        objects["model"].train()  # As in every later round, although a pretrained model is loaded in evaluation mode.
         state.epoch = self.worker.begin_epoch() or 0
 
     def on_step_begin(

@@ -22,6 +22,7 @@ from pullpush.worker.state_fields import export_fields, import_fields
 from pullpush.worker.torch.batch_norm_calibration import MAX_SKIPPED_BATCH_COUNT, Calibration, count_calibration_steps
 from pullpush.worker.torch.batch_norm_layers import RedirectedLayers
 from pullpush.worker.torch.batch_norm_report import LayerCatalog
+from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.single_class_detector import SingleClassDetector
 
 
@@ -108,13 +109,13 @@ class FleetBatchNorm:
         self._update_frozen_layers()
         self._load_coefficients()
 
-    def review_batch(self, step_count: int, has_stepped: bool = True) -> bool:
+    def review_batch(self, step_count: int, has_stepped: bool = True, ranks: Ranks | None = None) -> bool:
         """Call after each batch. Returns whether the model and the optimizer must return to the round's start.
 
         It keeps the buffers close to the local model, for the caller's validation.
         """
         progress = self._progress
-        self.layers.finish_batch(is_decaying=not self.may_undo_steps)
+        self.layers.finish_batch(is_decaying=not self.may_undo_steps, ranks=ranks)
         if self._update_frozen_layers():
             self._load_coefficients()
         progress.skipped_batch_count = 0 if has_stepped else progress.skipped_batch_count + 1

@@ -9,6 +9,7 @@ from torch import Tensor
 from pullpush.algorithm.batch_norm.channel_map import ChannelMap
 from pullpush.algorithm.kernels import Doubles
 from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.worker.torch.ranks import Ranks
 
 MAX_DEVIATION_FACTOR = 1.5
 """Two batches agree in a layer if, in its median channel, one's root mean square distance from the other's mean is
@@ -36,7 +37,7 @@ class BatchAverages:
         self._count_versions = [part.batch_count._version for part in normalizers]
         self._has_one_device = all(part.mean.device == template.device for part in normalizers)
 
-    def add_batch(self, is_decaying: bool = True) -> None:
+    def add_batch(self, is_decaying: bool = True, ranks: Ranks | None = None) -> None:
         """Takes what the normalizers have seen since the last call. Unless `is_decaying`, batches weigh the same."""
         tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in self._normalizers]
         counts = tensors[-len(self._normalizers) :]
@@ -50,7 +51,10 @@ class BatchAverages:
         self._count_versions = [count._version for count in counts]
         for normalizer in self._normalizers:
             normalizer.eager_batch_count = 0
-        weights = 1 - (1 - self._normalizers[0].averaging_rate) ** pending[2]
+        decay = 1 - self._normalizers[0].averaging_rate
+        if ranks and ranks.count > 1:
+            pending = _pool_ranks(ranks.gather_tensors(pending.flatten()).view(ranks.count, 3, -1), decay)
+        weights = 1 - decay ** pending[2]
         moments = pending[:2] / weights  # NaN for a layer that has not been called
         is_valid, is_typical = self._judge_batch(moments)
         weights *= is_typical
@@ -101,3 +105,10 @@ class BatchAverages:
         is_agreeing = (2 * counts[1:] >= self._channel_counts).view(2, RECENT_BATCH_COUNT, -1).all(0)
         is_typical = is_valid & (is_agreeing.sum(0) >= MIN_AGREEING_COUNT)
         return is_valid[self._layer_indices], is_typical[self._layer_indices]
+
+
+def _pool_ranks(pending: Tensor, decay: float) -> Tensor:
+    """Returns the moments of all ranks as if one had seen them, in as many calls as the rank with the most."""
+    call_counts = pending[:, 2].amax(0, keepdim=True)
+    moments = pending[:, :2].sum(0) / (1 - decay ** pending[:, 2]).sum(0)
+    return torch.cat([moments * (1 - decay**call_counts), call_counts])

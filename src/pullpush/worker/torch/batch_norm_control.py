@@ -20,6 +20,7 @@ from pullpush.worker.torch.bypass_detector import BypassDetector
 from pullpush.worker.torch.gradient_clip import GradientClip
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.parameter_change import ParameterChange
+from pullpush.worker.torch.ranks import Ranks
 from pullpush.worker.torch.tensors import get_learning_rate
 
 _MAX_UNMEASURED_ROUND_COUNT = 3
@@ -79,9 +80,9 @@ class BatchNormControl:
         if self._bypass_detector:
             self._check_bypass(self._bypass_detector)
 
-    def review_batch(self, step_count: int, has_stepped: bool) -> bool:
+    def review_batch(self, step_count: int, has_stepped: bool, ranks: Ranks | None = None) -> bool:
         """Call after each batch. Returns whether to undo the steps so far, which still count toward the round."""
-        must_undo = self._fleet is not None and self._fleet.review_batch(step_count, has_stepped)
+        must_undo = self._fleet is not None and self._fleet.review_batch(step_count, has_stepped, ranks)
         if must_undo:
             self._take_clipped_count()
         return must_undo

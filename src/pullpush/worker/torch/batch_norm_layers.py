@@ -15,6 +15,7 @@ from pullpush.worker.torch.batch_norm_averages import BatchAverages
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm, redirect_calls
 from pullpush.worker.torch.joined_factors import LayerJoin
 from pullpush.worker.torch.normalizer import Normalizer
+from pullpush.worker.torch.ranks import Ranks
 
 MIN_TRACKED_BATCH_COUNT = 20
 """Buffers that have seen fewer batches, as after a trial forward pass, still hold a tenth of their initial values."""
@@ -91,9 +92,9 @@ class RedirectedLayers:
             self._join.coefficients = rows
             self._join.end_pass()
 
-    def finish_batch(self, is_decaying: bool) -> None:
-        """Call after each batch, with the argument of `BatchAverages.add_batch`."""
-        self.averages.add_batch(is_decaying)
+    def finish_batch(self, is_decaying: bool, ranks: Ranks | None = None) -> None:
+        """Call after each batch, with the arguments of `BatchAverages.add_batch`."""
+        self.averages.add_batch(is_decaying, ranks)
         if self._join:
             self._join.end_pass()
 

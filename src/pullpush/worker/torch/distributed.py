@@ -1,10 +1,15 @@
 """Finds the ranks that form this worker, and refuses those whose models would not stay equal."""
 
+import ctypes
+import functools
 import os
+import signal
 from collections.abc import Iterable
+from typing import Any
 
 import torch
 from torch import Tensor, distributed, nn
+from torch._C._distributed_c10d import GradBucket
 from torch.nn.parallel import DistributedDataParallel
 
 from pullpush.errors import ConfigError
@@ -17,6 +22,7 @@ _ADVICE = (
     "wrap the model in DistributedDataParallel before creating the Worker. FSDP, DeepSpeed and tensor parallelism are "
     "not supported"
 )
+_PR_SET_PDEATHSIG = 1
 _MAX_WEIGHT_DIFFERENCE = 1e-4
 """Relative. Ranks on different kinds of device round their steps differently."""
 
@@ -29,6 +35,9 @@ def unwrap_model(model: nn.Module) -> nn.Module:
 
 def connect_ranks(model: nn.Module, index: int | None) -> Ranks:
     """Returns the ranks that average the gradients of `model`. Raises ConfigError unless they are one worker."""
+    if "TORCHELASTIC_RUN_ID" in os.environ and WORKER_INDEX_VARIABLE in os.environ:
+        # torchrun gives each rank its own session, so a rank would outlive a SIGKILL of the process group.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if not (wrappers := _find_wrappers(model)):
         _check_single_process()
         return Ranks()
@@ -79,6 +88,30 @@ def check_unwrapped(model: nn.Module) -> None:
     """Raises ConfigError if the script has wrapped the model of a single-process worker."""
     if _find_wrappers(model):
         raise ConfigError(f"the ranks would join as separate workers; {_ADVICE}")
+
+
+def fix_summation_order(model: nn.Module) -> None:
+    """Makes the gradients independent of DDP's buckets, which a process rebuilds after its first step.
+
+    An all-reduce sums each part of a bucket in another order of the ranks, which matters from three ranks on.
+    """
+    for wrapper in _find_wrappers(model):
+        try:
+            wrapper.register_comm_hook(wrapper.process_group, _average_in_rank_order)
+        except RuntimeError as error:
+            raise ConfigError(f"an audited run cannot replay the script's DDP communication hook: {error}") from None
+
+
+def _average_in_rank_order(group: Any, bucket: GradBucket) -> torch.futures.Future[Tensor]:
+    """Sends as many bytes as a ring all-reduce, but does not overlap with the backward pass."""
+    gradients, count = bucket.buffer(), group.size()
+    padded = nn.functional.pad(gradients / count, (0, -len(gradients) % count))
+    parts = torch.empty_like(padded)
+    distributed.all_to_all_single(parts, padded, group=group)
+    distributed.all_gather(list(padded.view(count, -1)), functools.reduce(torch.add, parts.view(count, -1)), group)
+    future = torch.futures.Future[Tensor](devices=[gradients.device] if gradients.is_cuda else None)
+    future.set_result(gradients.copy_(padded[: len(gradients)]))
+    return future
 
 
 def check_equal_weights(model: nn.Module, ranks: Ranks) -> None:

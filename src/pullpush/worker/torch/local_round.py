@@ -17,6 +17,7 @@ from pullpush.worker.torch.batch_norm_calls import is_batch_norm
 from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.determinism import describe_environment, enable_determinism
+from pullpush.worker.torch.distributed import fix_summation_order
 from pullpush.worker.torch.divergence import DivergenceMonitor
 from pullpush.worker.torch.initial_state import InitialState
 from pullpush.worker.torch.model_checks import check_ownership
@@ -75,6 +76,8 @@ class LocalRound:
         self._stepped_batch_count = 0
         """`batch_count` at the last batch with a step."""
         self._modes: dict[str, object] = {}
+        if data.is_audited and self._ranks.count > 2:
+            fix_summation_order(transfer.model)
 
     @property
     def batches_per_step(self) -> int:
@@ -148,7 +151,6 @@ class LocalRound:
         self._has_unreviewed_batch = False
         self._rollback.discard_round_start()
         if current is None:
-            self._schedule.ignore_calls(True)
             self._schedule.ignore_calls(True)
             self._transfer.load_start()
             self._data.close()
@@ -262,7 +264,7 @@ class LocalRound:
             self._prepare_round(current)
             return True
         divergence = self._divergence
-        must_undo = self._batch_norm.review_batch(self.step_count, has_stepped)
+        must_undo = self._batch_norm.review_batch(self.step_count, has_stepped, self._ranks)
         # A round that ended within an accumulation would shift the loop's counter against that of a replay.
         is_aligned = (
             not self._data.is_audited or (self.batch_count - self._stepped_batch_count) % self.batches_per_step == 0

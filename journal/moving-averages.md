@@ -1,0 +1,32 @@
+# A moving average follows the commits
+
+## The problem
+
+A script updates its average after each local step. On skewed shards the local model spends most of a round far from the committed one, so each worker's average ended up to 13 points
+below the final model, with no warning. That average is what such a script ships.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Declare it, and only start it from the committed model, as in an unreleased commit | It still follows one worker. |
+| Set it to the committed model at each commit | No average is left. |
+| Repeat the script's updates with the committed model | It needs each library's update call, and one pass over the model for each local step, while the worker idles. |
+| Aggregate it like the model | It doubles the upload, and the outer momentum changes its decay. |
+| **Measure the round's decay d, and set it to `d * previous + (1 - d) * committed`** | Chosen. It costs one copy of the average and two samples of 48 values per batch. |
+
+Every such average is an interpolation toward the weights, so the samples give each update's weight, whatever the library, its warm-up or its interval. The test compares the result with the
+formula on the stored commits, to 1e-4.
+
+## Finding it
+
+The default must be right, so the worker looks for modules with the class and the shapes of the model or of a child. A copy counts as an average once one update was an interpolation, exact but for rounding, that
+went only part of the way. That is the test for write-backs, with the same tolerance. A teacher never changes, and a snapshot of the best model moves the whole way, so both are left alone.
+
+Two first attempts failed.
+
+- Every `AveragedModel` of the same architecture counted at once. It then also overwrote the average of another model in the process, as in a sweep.
+- With constant gradients, a second network's own steps looked like interpolations. Tensors that an optimizer trains are now excluded.
+
+A list of tensors has no class to search for, so it must be declared. An average inside the model can feed the loss, as BYOL's does. It must then survive a restart and be replayable, so it is
+synchronized as buffers: the median of the workers' averages. One outside the model is in no `CarriedState`; if the loss uses it, an audit's self-test refuses the script.
