@@ -28,7 +28,7 @@ from pullpush.protocol.channels import CHANNELS, create_channels
 from pullpush.protocol.layout import Layout
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.messages import ReplicaStatus
-from pullpush.protocol.records import Manifest
+from pullpush.protocol.records import Manifest, resolve_algorithm
 from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.server.replica.currency import FORMER_HOSTS_PROBLEM
 from pullpush.storage.model_file import load_initial_model
@@ -195,7 +195,7 @@ def check_certificates(config: Config, now: datetime) -> Iterator[Finding]:
 def estimate_replica_bytes(config: Config, layout: Layout, first_round: int, manifest: Manifest | None = None) -> int:
     """Returns the bytes that a replica stores from `first_round` on. Round 0's `manifest` overrides `config`."""
     settings = manifest.settings if manifest else {}
-    download_bits = (manifest or config.algorithm).download_bits
+    download_bits = (manifest or resolve_algorithm(config)).download_bits
     snapshot_interval = (manifest or config.run).snapshot_interval
     round_count: int = settings.get("run.rounds", config.run.rounds) + 1 - first_round
     channel_bytes = sum(channel.size for channel in create_channels(CHANNELS, layout).values())
@@ -279,7 +279,7 @@ async def _check_links(config: Config, health: ServerHealth, layout: Layout) -> 
             rate = await transport.call(source.name, routes.MEASURE, target.name, idle_seconds=120)
         except PullPushError as error:
             return Finding("error", "link", f"{label}: {error}")
-        seconds = get_encoded_size(layout.value_count, config.algorithm.download_bits) / rate
+        seconds = get_encoded_size(layout.value_count, resolve_algorithm(config).download_bits) / rate
         message = f"{label}: {8 * rate / 1e6:,.0f} Mbit/s, or {seconds:,.1f} s for a round's aggregate"
         return Finding("warning" if seconds > _SLOW_LINK_SECONDS else "ok", "link", message)
 
