@@ -20,8 +20,9 @@ from pullpush.config import RunSettings
 from pullpush.errors import UnavailableError
 from pullpush.files import compute_hash
 from pullpush.protocol import routes
+from pullpush.protocol.announcement_stream import decode_announcement
 from pullpush.protocol.audit import AuditorPoll, AuditReport, ReplayClaim, compute_environment_hash
-from pullpush.protocol.messages import Announcement, ContributionHeader
+from pullpush.protocol.messages import ContributionHeader
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.client import CONTRIBUTION_HEADER, Transport
 from pullpush.transport.credentials import OPERATOR, Identity, get_host_identity
@@ -58,9 +59,10 @@ class MockWorker:
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 async with self.transport.subscribe(coordinator, routes.SUBSCRIBE.get_path()) as websocket:
+                    announcement = None
                     async for message in websocket:
                         if message.type == WSMsgType.BINARY:
-                            announcement = msgspec.msgpack.decode(message.data, type=Announcement | None)
+                            announcement = decode_announcement(message.data, announcement)
                             self.announcement = announcement or self.announcement
             await asyncio.sleep(0.1)
 

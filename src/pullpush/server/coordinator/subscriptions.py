@@ -125,7 +125,7 @@ class Subscriptions:
         self, worker: int, host: str, websocket: web.WebSocketResponse, budget: Budget, is_outdated: asyncio.Event
     ) -> object:
         granted_round = None  # The first announcement grants nothing, or subscribing again would refill the budget.
-        sent_list = None
+        sent_list = sent_announcement = None
         while True:
             is_outdated.clear()
             # The list comes first, so that no upload for this announcement goes to an aggregator's former address.
@@ -142,7 +142,8 @@ class Subscriptions:
                     if conflict := self._class_votes.judge_new_list(worker, leader.term.config.byzantine_count):
                         announcement = msgspec.structs.replace(announcement, class_conflict=conflict)
                 granted_round = leader.term.run.head.round
-            await websocket.send_bytes(encode_announcement(announcement, None))
+            await websocket.send_bytes(encode_announcement(announcement, sent_announcement))
+            sent_announcement = announcement
             await is_outdated.wait()
 
     async def _receive_reports(self, worker: int, websocket: web.WebSocketResponse) -> object:
