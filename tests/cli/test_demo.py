@@ -15,9 +15,9 @@ from tests.cli.commands import is_alive, read_rounds, run_pullpush, start_pullpu
 ATTACKED = ["demo", "--sites", 2, "--rounds", 10, "--local-steps", 50, "--byzantine", 0.05, "--no-etcd"]
 
 
-def test_default_rule_learns_under_attack_without_etcd_on_the_path(tmp_path):
+def test_filter_learns_under_attack_without_etcd_on_the_path(tmp_path):
     environment = os.environ | {"PATH": str(tmp_path)}
-    result = run_pullpush(*ATTACKED[:-1], "--json", cwd=tmp_path, env=environment)
+    result = run_pullpush(*ATTACKED[:-1], "--auditors", 0, "--json", cwd=tmp_path, env=environment)
     summary = json.loads(result.stdout)
     directory = tmp_path / summary["output_directory"]
     assert not Config.load(directory / "cluster.toml").get_servers("etcd")
@@ -31,6 +31,17 @@ def test_default_rule_learns_under_attack_without_etcd_on_the_path(tmp_path):
     model.load_state_dict(safetensors.torch.load_file(directory / "model.safetensors"), strict=True)
     assert (model(inputs).argmax(1) == labels).float().mean().item() == pytest.approx(summary["accuracy"], abs=1e-3)
     assert summary["accuracy"] > 0.25  # chance is 0.05
+
+
+def test_attacker_is_convicted_by_default_and_a_spare_trains_its_shard(tmp_path):
+    options = ["--workers", 5, "--sites", 1, "--rounds", 10_000, "--local-steps", 20, "--no-etcd"]
+    options += ["--byzantine", 0.2, "--attack", "forged-state", "--output-directory", tmp_path / "run"]
+    with (tmp_path / "stderr").open("w") as stderr, start_pullpush("demo", *options, stderr=stderr):
+        wait_until(lambda: "Audit: worker 0 on worker-0 convicted" in (tmp_path / "stderr").read_text())
+        with Client(tmp_path / "run" / "cluster.toml") as client:
+            wait_until(lambda: any(event.host == "spare-0" for event in client.get_head().audit_events))
+            audits = client.get_status().audits
+    assert (audits.convicted_workers, audits.verified_rounds[0] > 0) == ([0], True)
 
 
 @pytest.mark.parametrize("attack", ["sign-flip", "scale"])

@@ -47,7 +47,7 @@ def test_pardon_withdraws_a_conviction_and_the_newest_passed_round_counts(archiv
     rows = dict(list_audit_rows(statistics.audits, head_round=6))
     assert rows["Audits"] == "2 convicted, 1 pardoned, 3 passed"
     assert rows["Verified"] == "2 of 12 workers; median 2 rounds ago, longest 4 (worker 3)"
-    assert "worker 2 on gpu convicted (round 2: &lt;i&gt; )" in render_report(statistics, [])
+    assert "worker 2 on gpu convicted (&lt;i&gt; )" in render_report(statistics, [])
 
 
 def test_shard_without_an_auditor_degrades_the_run_even_if_one_returns(archive):

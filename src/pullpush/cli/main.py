@@ -29,9 +29,10 @@ app = typer.Typer(
 )
 app.command(rich_help_panel="Train on one machine")(run_commands.demo)
 # As with torchrun, everything from the first word of the training command on belongs to that command.
-app.command(rich_help_panel="Train on one machine", context_settings={"allow_interspersed_args": False})(
-    run_commands.run
-)
+for name in ("run", "compare"):
+    app.command(rich_help_panel="Train on one machine", context_settings={"allow_interspersed_args": False})(
+        getattr(run_commands, name)
+    )
 for function in (
     host_commands.init,
     host_commands.check,

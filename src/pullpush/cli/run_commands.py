@@ -173,6 +173,44 @@ def run(
         raise result.script_error
 
 
+def compare(
+    command: Command,
+    workers: Workers = 4,
+    rounds: Rounds = 20,
+    local_steps: LocalSteps = 500,
+    seed: Seed = 0,
+    initial_model: InitialModel = None,
+    settings: Settings = None,
+    output_directory: Annotated[Path | None, create_path_option("By default a new one in runs/.")] = None,
+    evaluator: Evaluator = None,
+    as_json: AsJson = False,
+) -> None:
+    """Show what local steps cost your script: train it as `run` does, and with gradients averaged at every step."""
+    from pullpush.launcher.evaluator_process import parse_evaluator_command
+    from pullpush.launcher.local.comparison import compare_script, format_comparison
+    from pullpush.launcher.local.local_options import LocalOptions
+    from pullpush.launcher.overrides import parse_overrides
+
+    options = LocalOptions(
+        command_name="compare",
+        worker_count=workers,
+        site_count=1,
+        rounds=rounds,
+        local_steps=local_steps,
+        rule=None,
+        seed=seed,
+        warm_start=initial_model,
+        workload={"command": command},
+        quorum=None,
+        finish_by=None,
+        use_etcd=False,
+        output_directory=output_directory,
+        overrides=parse_overrides(settings),
+    )
+    runs = compare_script(options, command, parse_evaluator_command(evaluator))
+    print_result(as_json, runs, format_comparison(runs))
+
+
 def wait(
     cluster_file: ClusterFilePath,
     evaluator: Evaluator = None,

@@ -1,8 +1,8 @@
 """The parent of the demo's workers and evaluator. It forks them after warming up, and again when one fails.
 
-Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON [INDEX]
+Usage: python -m pullpush.demo.fleet CLUSTER_FILE SCENARIO_JSON [INDEX | AUDITOR]
 
-With INDEX, it is that one worker, on a spare.
+With INDEX, it is that one worker, on a spare. With AUDITOR, it is that auditor. Neither knows who attacks.
 """
 
 import contextlib
@@ -13,12 +13,14 @@ from collections.abc import Callable
 
 import msgspec
 
+from pullpush.auditor.service import run_auditor
 from pullpush.client import Client
 from pullpush.config import Config, get_worker_name
 from pullpush.demo.forks import ForkedProcess, print_error, start_together
 from pullpush.demo.tasks import Task, create_task
 from pullpush.demo.training import Scenario, prepare_for_fork, train_worker
-from pullpush.errors import CrashLoopError, RunFailedError, UnavailableError
+from pullpush.errors import ConfigError, CrashLoopError, RunFailedError, UnavailableError
+from pullpush.exit_codes import get_exit_code
 from pullpush.inspection.evaluator import evaluate_commits
 from pullpush.launcher.supervisor import Supervisor
 from pullpush.launcher.topology import MIN_WORKER_NICENESS, get_worker_niceness
@@ -45,13 +47,16 @@ def _run_worker(config: Config, task: Task, scenario: Scenario, index: int, on_r
         raise
 
 
-def run_fleet(config: Config, scenario: Scenario, spare_index: int | None = None) -> None:
+def run_fleet(config: Config, scenario: Scenario, role: str | None = None) -> None:
     """Returns when the run has ended. Raises CrashLoopError if the forks keep failing."""
     site_count = len(set(config.worker_sites))
     task = create_task(scenario.task, worker_count=config.worker_count, site_count=site_count, seed=scenario.seed)
     prepare_for_fork(task)
-    if spare_index is not None:
-        return _run_worker(config, task, msgspec.structs.replace(scenario, attacker_count=0), spare_index, lambda: None)
+    honest = msgspec.structs.replace(scenario, attacker_count=0)
+    if role in config.auditors:
+        return run_auditor(config, role, lambda index: train_worker(config, task, honest, index, lambda: None))
+    if role is not None:
+        return _run_worker(config, task, honest, int(role), lambda: None)
     processes = [ForkedProcess("evaluator", functools.partial(_run_evaluator, config, task), MIN_WORKER_NICENESS)]
     niceness = get_worker_niceness(config.worker_count)
     for index in range(config.worker_count):
@@ -63,8 +68,8 @@ def run_fleet(config: Config, scenario: Scenario, spare_index: int | None = None
 
 if __name__ == "__main__":
     try:
-        run_fleet(Config.load(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Scenario), *map(int, sys.argv[3:]))
-    except CrashLoopError as error:
+        run_fleet(Config.load(sys.argv[1]), msgspec.json.decode(sys.argv[2], type=Scenario), *sys.argv[3:])
+    except (CrashLoopError, ConfigError) as error:
         print_error(str(error))
-        os._exit(1)
+        os._exit(get_exit_code(error))
     os._exit(0)  # finalizing torch takes most of a second

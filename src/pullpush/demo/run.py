@@ -11,7 +11,7 @@ import msgspec
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.client import Client
 from pullpush.config import Config, get_worker_name
-from pullpush.demo.attacks import ATTACK_NAMES
+from pullpush.demo.attacker import DEMO_ATTACK_NAMES
 from pullpush.demo.tasks import TASKS, create_task
 from pullpush.demo.training import Scenario
 from pullpush.errors import ConfigError
@@ -51,7 +51,7 @@ def run_demo(
     options: LocalOptions, task_name: str, byzantine_fraction: float, attack: str
 ) -> tuple[dict[str, Any], Path]:
     """Runs or resumes the demo and writes its report. Returns its summary and its output directory."""
-    for option, value, names in (("--task", task_name, TASKS), ("--attack", attack, ATTACK_NAMES)):
+    for option, value, names in (("--task", task_name, TASKS), ("--attack", attack, DEMO_ATTACK_NAMES)):
         if value not in names:
             raise ConfigError(f"{option} {value} is unknown; use one of {', '.join(names)}")
     if math.isnan(byzantine_fraction):
@@ -60,6 +60,7 @@ def run_demo(
     if byzantine_fraction > 0:
         # The epsilon keeps a product such as 0.29 * 100 = 28.999... from being rounded down.
         attacker_count = max(int(byzantine_fraction * options.worker_count + 1e-9), 1)
+    options = add_default_defenses(options, attacker_count)
     scenario = Scenario(task=task_name, seed=options.seed, attack=attack, attacker_count=attacker_count)
     task = create_task(task_name, worker_count=options.worker_count, site_count=options.site_count, seed=options.seed)
 

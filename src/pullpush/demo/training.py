@@ -5,21 +5,20 @@ import importlib
 import time
 from collections.abc import Callable
 
-import numpy as np
 import torch
 from msgspec import Struct
 from torch import Tensor, nn
 
 from pullpush.config import Config
-from pullpush.demo.attacks import corrupt_labels, corrupt_model
+from pullpush.demo.attacker import Attacker
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.demo.tasks import Task
-from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.torch.loss import AdjustedLoss
 from pullpush.worker.torch.worker import Worker
 
 # A straggler sleeps after this much work, so that a sleep's overhead is negligible.
 _SLEEP_INTERVAL_SECONDS = 0.02
+_LOGGING_INTERVAL = 10
 
 
 class Scenario(Struct, frozen=True, kw_only=True):
@@ -56,11 +55,13 @@ class _ShuffledBatches:
 
 def _take_step(
     model: nn.Module, optimizer: torch.optim.Optimizer, criterion: nn.Module, batch: tuple[Tensor, Tensor]
-) -> None:
+) -> Tensor:
     inputs, labels = batch
     optimizer.zero_grad()
-    criterion(model(inputs), labels).backward()
+    loss: Tensor = criterion(model(inputs), labels)
+    loss.backward()
     optimizer.step()
+    return loss
 
 
 def prepare_for_fork(task: Task) -> None:
@@ -78,48 +79,38 @@ def prepare_for_fork(task: Task) -> None:
 
 def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_joined: Callable[[], None]) -> None:
     """Trains as worker `index` until the run ends."""
-    generator = np.random.default_rng([scenario.seed, 4, index])
-    is_attacker = index < scenario.attacker_count
     inputs, labels = task.get_shard(index)
-    if is_attacker:
-        labels = torch.from_numpy(corrupt_labels(scenario.attack, labels.numpy(), task.class_count))
     model = task.create_model()
     optimizer = task.create_optimizer(model)
+    attacker = None
+    if index < scenario.attacker_count:
+        attacker = Attacker(scenario.attack, scenario.seed, index, optimizer)
+        inputs, labels = attacker.corrupt_shard(inputs, labels, task.class_count)
     class_counts = labels.bincount(minlength=task.class_count)
     criterion = AdjustedLoss(
         nn.CrossEntropyLoss(), class_counts, task.get_reference_prior(index), worker_count=config.worker_count
     )
-    round_number = 0
     slowdown = 1.0
     resumed_at = 0.0
-    has_corrupted = False
-
-    def corrupt_upload(arrays: ArrayWorker) -> None:
-        # The upload is `parameters - start`. Editing `start` keeps the attack out of the next round's offset.
-        nonlocal has_corrupted
-        corrupted = arrays.parameters.copy()
-        corrupt_model(scenario.attack, corrupted, arrays.start, round_number=round_number, generator=generator)
-        has_corrupted = not np.array_equal(corrupted, arrays.parameters)
-        arrays.start[:] -= corrupted - arrays.parameters
-
     with Worker(
         model,
         optimizer,
         config.path,
         scheduler=lambda completed_rounds: task.get_learning_rate_factor(completed_rounds / config.run.rounds),
         index=index,
-        on_round_end=corrupt_upload if is_attacker else None,
+        on_round_end=attacker.end_round if attacker else None,
     ) as worker:
         on_joined()
         for batch in worker.iterate(_ShuffledBatches(inputs, labels, task.batch_size)):
             if worker.round and worker.step_count == 0:
-                round_number = worker.round.number
                 resumed_at = time.monotonic()
-                slowdown = get_slowdowns(len(task.shard_sizes), round_number, scenario.seed)[index]
-                if has_corrupted:
-                    worker.array_worker.correction[:] = 0  # or drift correction would cancel the attack
-            _take_step(model, optimizer, criterion, batch)
+                slowdown = get_slowdowns(len(task.shard_sizes), worker.round.number, scenario.seed)[index]
+                if attacker:
+                    attacker.begin_round(worker.array_worker)
+            loss = _take_step(model, optimizer, criterion, batch)
+            if worker.step_count % _LOGGING_INTERVAL == 1:
+                worker.log_metrics({"loss": loss})
             work_seconds = time.monotonic() - resumed_at
-            if work_seconds > _SLEEP_INTERVAL_SECONDS:
+            if work_seconds > _SLEEP_INTERVAL_SECONDS and not worker.is_replay:
                 time.sleep((slowdown - 1) * work_seconds)
                 resumed_at = time.monotonic()

@@ -34,12 +34,12 @@ def summarize_audits(records: Sequence[Record]) -> AuditStatus | None:
 
 
 def describe_audit_event(event: AuditEvent) -> str:
-    """Returns a phrase such as "worker 3 on gpu-a1 convicted by auditor-0 (round 7: slice 0 differs)"."""
+    """Returns a phrase such as "worker 3 on gpu-a1 convicted (auditor-0: round 7 differs in: update)"."""
     verdict = "mismatched once" if event.verdict == "repeat" else event.verdict
     rounds = f"round{'s' if len(event.rounds) > 1 else ''} {', '.join(map(str, event.rounds))}" if event.rounds else ""
     # The detail can quote a worker's bytes or a script's output, and goes to a terminal.
     detail = "".join(character if character.isprintable() else " " for character in event.detail)
-    remark = ": ".join(filter(None, (event.auditor, rounds, detail)))
+    remark = ": ".join(filter(None, (event.auditor, detail or rounds)))
     return f"worker {event.worker} on {event.host} {verdict}" + (f" ({remark})" if remark else "")
 
 

@@ -16,6 +16,8 @@ WORKER_INDEX_VARIABLE = "PULLPUSH_WORKER_INDEX"
 INITIAL_MODEL_VARIABLE = "PULLPUSH_INITIAL_MODEL_OUTPUT"
 REPLAY_DIRECTORY_VARIABLE = "PULLPUSH_REPLAY_DIRECTORY"
 """Set for a script that an auditor runs."""
+GRADIENT_STORE_VARIABLE = "PULLPUSH_GRADIENT_STORE"
+"""Set in the baseline of `pullpush compare`, to a directory in which the workers find each other."""
 FALLBACK_DIRECTORY_NAME = "data"
 
 

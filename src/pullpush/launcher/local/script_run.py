@@ -1,6 +1,6 @@
 """`pullpush run`: a local run whose workers are copies of the user's training command."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from pullpush.config import Config
 from pullpush.launcher.auditors import create_auditor_process
@@ -21,9 +21,10 @@ def run_script(
     evaluator_command: Sequence[str],
     *,
     resume: bool,
+    extra_environment: Mapping[str, str] | None = None,
 ) -> RunResult:
     """Runs or resumes the run. Unless `resume`, the command must still give an existing run's round 0."""
-    environment = {"PULLPUSH_SEED": str(options.seed)}
+    environment = {"PULLPUSH_SEED": str(options.seed), **(extra_environment or {})}
 
     def write_model(config: Config) -> None:
         write_initial_model(config, command, options.warm_start, environment)

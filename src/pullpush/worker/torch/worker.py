@@ -14,7 +14,7 @@ from pullpush.errors import ConfigError
 from pullpush.worker.alone import AloneWorker, is_alone, load_worker_config
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.offline_worker import OfflineWorker
-from pullpush.worker.environment import REPLAY_DIRECTORY_VARIABLE
+from pullpush.worker.environment import GRADIENT_STORE_VARIABLE, REPLAY_DIRECTORY_VARIABLE
 from pullpush.worker.integrations.accelerate import unwrap_loader, unwrap_optimizer
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
@@ -24,6 +24,7 @@ from pullpush.worker.torch.batch_sources import Batch, Loader
 from pullpush.worker.torch.class_names import find_class_labels
 from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.distributed import check_rank_support, check_unwrapped, connect_ranks, unwrap_model
+from pullpush.worker.torch.gradient_averaging import attach_gradient_averaging
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.model_checks import check_initial_values, check_ownership, sample_parameters
 from pullpush.worker.torch.model_transfer import ModelTransfer
@@ -137,6 +138,8 @@ class Worker:
         self._data = DataOrder(seeds, self.config.run, is_audited=self.is_replay or algorithm.rule == "audited")
         self._move_batch: Callable[[Any], Any] | None = None
         self._epoch: int | None = None
+        if store := os.environ.get(GRADIENT_STORE_VARIABLE):  # This hook must precede those of the local round.
+            attach_gradient_averaging(store, list_members(optimizer), self.index, self.config.shard_sizes)
         transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
         self._local_round = LocalRound(transfer, optimizer, self.index, schedule, batch_norm, self._data)
         hooks = RoundHooks(on_round_start, on_round_end)
@@ -161,7 +164,7 @@ class Worker:
 
     def log_metrics(self, values: Mapping[str, torch.Tensor | float]) -> None:
         """Adds scalars, such as `{"loss": loss}`, to this round's means. It does not wait for the device."""
-        if self._ranks.is_first:
+        if self._ranks.is_first and not self.is_replay:
             self._driver.driver.metrics.add_values(values)
 
     def __enter__(self) -> Self:
