@@ -146,7 +146,8 @@ def _summarize_rounds(records):
 def measure_fault(cluster, name, round_count):
     """Prints one row of the table."""
     first_round = cluster.head_round
-    cluster.wait_for_rounds(round_count)
+    for _ in range(round_count):
+        cluster.wait_for_rounds(1)
     leader = cluster.get_leader()
     settling_count = 0 if name.startswith("churn") else SETTLING_ROUND_COUNT
     with FAULTS[name](cluster):

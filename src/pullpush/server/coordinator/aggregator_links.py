@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 
 import msgspec
 from aiohttp import WSMsgType
@@ -13,9 +13,13 @@ from pullpush.concurrency import Signal, maintain_tasks, race
 from pullpush.protocol import routes
 from pullpush.protocol.messages import AggregatorOrder, AggregatorReport, Announcement, ReducePlan, ReduceResult
 from pullpush.protocol.records import Manifest
+from pullpush.server.aggregator.leader_link import HEARTBEAT_SECONDS
+from pullpush.server.coordinator.host_loss import wait_for_host_loss
 from pullpush.server.coordinator.term import Term
 
 SILENCE_TIMEOUT_SECONDS = 2.0
+"""For an aggregator whose host still answers."""
+_REPORT_DUE_SECONDS = HEARTBEAT_SECONDS + 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -37,6 +41,8 @@ class AggregatorLinks:
         self.live: dict[str, str] = {}
         self.avoided: dict[str, str] = {}
         """By name: why a server that answers is not used."""
+        self.lost_hosts: Set[str] = set()
+        """Those that were lost when the term began, so that it need not wait for their aggregators."""
         self._version = 0
         self._discarded_tokens: dict[str, list[int]] = {}
         self._plans: dict[str, list[ReducePlan]] = {}
@@ -79,6 +85,13 @@ class AggregatorLinks:
         self.avoided = reasons
         self._changed.notify()
 
+    def is_complete(self) -> bool:
+        """Returns whether every aggregator that can be expected is live."""
+        return all(
+            server.name in self.live or server.name in self.avoided or server.host in self.lost_hosts
+            for server in self._term.config.get_servers("aggregator")
+        )
+
     def _list_aggregators(self) -> list[str]:
         return [server.name for server in self._term.config.get_servers("aggregator")]
 
@@ -90,8 +103,9 @@ class AggregatorLinks:
         await asyncio.sleep(self._excluded_until.pop(name, 0) - time.monotonic())
         await self._changed.wait_until(lambda: name not in self.avoided)
         transport = self._term.service.transport
-        address = self._find_address(name)
+        address, spec = self._find_address(name), self._term.config.servers.get(name)
         async with transport.subscribe(name, routes.LINK.get_path()) as websocket:
+            heard_at = time.monotonic()
 
             async def wait_for_move() -> None:
                 """The former process may live on, but workers and replicas use the new address."""
@@ -100,6 +114,10 @@ class AggregatorLinks:
 
             async def wait_until_avoided() -> None:
                 await self._changed.wait_until(lambda: name in self.avoided)
+
+            async def wait_for_loss() -> None:
+                assert spec is not None
+                await wait_for_host_loss(spec, self._term.service.spec.host, lambda: heard_at + _REPORT_DUE_SECONDS)
 
             async def send_orders() -> None:
                 manifest: Manifest | None = self._term.run.slicing.manifest
@@ -123,7 +141,9 @@ class AggregatorLinks:
                         await self._changed.wait()
 
             async def receive_reports() -> None:
+                nonlocal heard_at
                 while (message := await websocket.receive(SILENCE_TIMEOUT_SECONDS)).type == WSMsgType.BINARY:
+                    heard_at = time.monotonic()
                     report = msgspec.msgpack.decode(message.data, type=AggregatorReport)
                     if self.live.get(name) != report.incarnation:
                         self.live[name] = report.incarnation
@@ -134,7 +154,7 @@ class AggregatorLinks:
 
             try:
                 with contextlib.suppress(OSError):
-                    await race(wait_for_move(), wait_until_avoided(), receive_reports(), send_orders())
+                    await race(wait_for_move(), wait_until_avoided(), wait_for_loss(), receive_reports(), send_orders())
             finally:
                 self._plans.pop(name, None)
                 if self.live.pop(name, None):

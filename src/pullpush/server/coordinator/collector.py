@@ -80,8 +80,7 @@ class Collector:
 
     async def start_placing(self) -> None:
         """Places the first round's slices, once the aggregators have had time to answer."""
-        aggregator_count = len(self._term.config.get_servers("aggregator"))
-        await self.changed.wait_until(lambda: len(self.links.live) >= aggregator_count, LINK_TIMEOUT_SECONDS)
+        await self.changed.wait_until(self.links.is_complete, LINK_TIMEOUT_SECONDS)
         self._is_placing = True
         self.update_placement()
 

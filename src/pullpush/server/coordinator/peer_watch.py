@@ -3,16 +3,19 @@
 import asyncio
 from collections import Counter
 
-from pullpush.concurrency import TRANSIENT_ERRORS, maintain_tasks
+from pullpush.concurrency import TRANSIENT_ERRORS, maintain_tasks, race
+from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.commit_log.interface import compute_lease_seconds
+from pullpush.server.coordinator.host_loss import wait_for_host_loss
 from pullpush.transport.client import Transport
 
-PROBE_SECONDS = 0.2
+PROBE_SECONDS = 0.1
+_REPLY_DUE_SECONDS = 0.25
 
 
 class PeerWatch:
-    """Suspects a coordinator that refuses a probe, or leaves it unanswered for as long as a lease lasts.
+    """Suspects a coordinator that refuses a probe, whose host is lost, or that is silent for as long as a lease.
 
     A coordinator that cannot lead for a cause of its own suspects itself.
     It only decides when to campaign; the commit log fences commits. See journal/failover.md.
@@ -22,6 +25,8 @@ class PeerWatch:
         self._transport = transport
         self._name = name
         self.suspects: set[str] = set()
+        self.lost_hosts: dict[str, str] = {}
+        """By suspect: its host, if that has not answered either."""
         self._peer_suspects: dict[str, set[str]] = {}
 
     async def run(self) -> None:
@@ -50,11 +55,22 @@ class PeerWatch:
     def _list_peers(self) -> list[str]:
         return [peer.name for peer in self._transport.config.get_servers("coordinator") if peer.name != self._name]
 
+    async def _raise_at_host_loss(self, name: str) -> set[str]:
+        await asyncio.sleep(_REPLY_DUE_SECONDS)
+        servers = self._transport.config.servers
+        if servers.keys() >= {name, self._name}:
+            await wait_for_host_loss(servers[name], servers[self._name].host, lambda: 0)
+            self.lost_hosts[name] = servers[name].host
+        raise UnavailableError(f"the host of {name} does not answer")
+
     async def _probe_peer(self, name: str) -> None:
         while True:
             try:
                 async with asyncio.timeout(compute_lease_seconds(self._transport.config, name)):
-                    self._peer_suspects[name] = await self._transport.call(name, routes.SUSPECTS, None)
+                    self._peer_suspects[name] = await race(
+                        self._transport.call(name, routes.SUSPECTS, None), self._raise_at_host_loss(name)
+                    )
+                self.lost_hosts.pop(name, None)
                 self.suspects.discard(name)
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self._peer_suspects.pop(name, None)

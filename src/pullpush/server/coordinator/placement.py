@@ -2,10 +2,10 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 
 from pullpush.algorithm.rules import create_rule
-from pullpush.config import Config
+from pullpush.config import Config, ServerSpec
 from pullpush.protocol.layout import Layout
 from pullpush.protocol.messages import Placement
 from pullpush.server.coordinator.reachability import Exclusions
@@ -24,6 +24,20 @@ def choose_slice_count(config: Config, layout: Layout) -> int:
         count = max(*site_sizes.values(), len(site_sizes))
     count *= math.ceil(layout.value_count / (count * MAX_SLICE_VALUES))
     return min(count, math.ceil(layout.value_count / MIN_SLICE_VALUES))
+
+
+def _assign_slices(slicing: Slicing, aggregators: Sequence[ServerSpec], site: str, kept: Sequence[str]) -> list[str]:
+    """Returns `kept`, with the least loaded aggregator of `site` in place of each that is not among `aggregators`."""
+    candidates = {server.name: server.site for server in aggregators}
+    names = [name for name in candidates if candidates[name] == site] or list(candidates)
+    loads = Counter(kept)
+    assigned = list(kept)
+    for index in slicing.indices:
+        if kept[index] not in candidates:
+            # A site's first host also has the replica, so the channels go to its last.
+            assigned[index] = min(reversed(names) if slicing.get_channel(index) else names, key=loads.__getitem__)
+            loads[assigned[index]] += 1
+    return assigned
 
 
 def place_slices(
@@ -48,19 +62,10 @@ def place_slices(
     sites: dict[str, list[str]] = {}
     for site in dict.fromkeys([*config.worker_sites, *(server.site for server in config.servers.values())]):
         reachable = [server for server in aggregators if (site, server.name) not in exclusions.site_aggregators]
-        candidates = {server.name: server.site for server in reachable or aggregators}
-        names = [name for name in candidates if candidates[name] == site] or list(candidates)
-        kept = previous.sites.get(site, []) if previous else []
-        loads = Counter(name for name in kept if name in candidates)
-        sites[site] = []
-        for index in slicing.indices:
-            if kept and kept[index] in candidates:
-                sites[site].append(kept[index])
-            else:
-                # A site's first host also has the replica, so the channels go to its last.
-                ordered = reversed(names) if slicing.get_channel(index) else names
-                sites[site].append(min(ordered, key=loads.__getitem__))
-                loads[sites[site][-1]] += 1
+        # Without `previous`, as under a new leader, a lost aggregator must not shift the slices of the others.
+        kept = previous.sites.get(site) if previous else None
+        kept = kept or _assign_slices(slicing, config.get_servers("aggregator"), site, [""] * len(slicing.indices))
+        sites[site] = _assign_slices(slicing, reachable or aggregators, site, kept)
     is_gathered = create_rule(config.algorithm).is_coordinate_wise
     if is_gathered:
         aggregators = [server for server in aggregators if server.name not in exclusions.owners] or aggregators

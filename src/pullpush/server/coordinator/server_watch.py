@@ -56,6 +56,7 @@ class ServerWatch:
         self._is_survey_due = asyncio.Event()
         self._change_lock = asyncio.Lock()
         self._stalled_round: int | None = None
+        collector.links.lost_hosts = set(eligibility.watch.lost_hosts.values())
         self._apply_findings()
 
     async def run(self) -> None:
@@ -114,7 +115,7 @@ class ServerWatch:
         return has_found
 
     async def _watch_attempts(self) -> None:
-        """Looks for cut links after each abandoned attempt."""
+        """Looks for cut links after each attempt that has failed late or repeatedly."""
         collector = self._collector
         checked = 0, 0
         while True:
@@ -122,9 +123,10 @@ class ServerWatch:
                 lambda: collector.abandoned_count and (collector.state.number, collector.abandoned_count) != checked  # noqa: B023
             )
             checked = collector.state.number, collector.abandoned_count
-            aggregators = [server for server in self._list_servers() if server.role == "aggregator"]
-            cuts = await find_cuts(self._transport, aggregators)
-            await self._change_findings(lambda old: replace(old, cuts=old.cuts | cuts))  # noqa: B023
+            if collector.exchange.is_pinned:
+                aggregators = [server for server in self._list_servers() if server.role == "aggregator"]
+                cuts = await find_cuts(self._transport, aggregators)
+                await self._change_findings(lambda old: replace(old, cuts=old.cuts | cuts))  # noqa: B023
 
     async def _recheck_findings(self) -> None:
         collector = self._collector

@@ -1,0 +1,50 @@
+"""Tells a lost host from a busy process, whose kernel still accepts connections. See journal/failover.md."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+
+from pullpush.concurrency import race
+from pullpush.config import ServerSpec
+from pullpush.transport.resolver import HostResolver
+
+ATTEMPT_COUNT = 5
+"""Each is a connection of its own, since the kernel repeats a lost SYN only after a second."""
+ATTEMPT_INTERVAL_SECONDS = 0.1
+
+_resolver = HostResolver()
+
+
+async def is_host_answering(server: ServerSpec) -> bool:
+    """Returns False only if every attempt to connect to `server` is left without an answer. A refusal is one."""
+
+    async def connect_after(delay_seconds: float, address: str) -> bool:
+        await asyncio.sleep(delay_seconds)
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, address, server.port)
+        transport.close()
+        return True
+
+    async def count_intervals() -> bool:
+        for _ in range(ATTEMPT_COUNT + 1):  # Not one timeout, which a stall of this process would use up.
+            await asyncio.sleep(ATTEMPT_INTERVAL_SECONDS)
+        return False
+
+    with contextlib.suppress(OSError):
+        addresses = [result["host"] for result in await _resolver.resolve(server.host)]
+        delays = [index * ATTEMPT_INTERVAL_SECONDS for index in range(ATTEMPT_COUNT)]
+        return await race(*(connect_after(delay, host) for delay in delays for host in addresses), count_intervals())
+    return True
+
+
+async def wait_for_host_loss(server: ServerSpec, own_host: str, get_due_at: Callable[[], float]) -> None:
+    """Returns once a message from `server` that was due at `get_due_at()` is missing, and its host does not answer."""
+    if server.host == own_host:
+        await asyncio.Future()
+    while True:
+        due_at = get_due_at()
+        await asyncio.sleep(due_at - time.monotonic())
+        if get_due_at() == due_at:
+            if not await is_host_answering(server) and get_due_at() == due_at:
+                return
+            await asyncio.sleep(ATTEMPT_INTERVAL_SECONDS)
