@@ -1,45 +1,67 @@
-# What a leader needs in order to use the audited rule
+# The leader's side of audits
 
-None of this is built. `benchmarks/simulation/audited_cluster.py` and `auditors.py` make the same calls in the same order.
+[The rule](audit-rule.md) is a set of pure functions that a simulator drove in lockstep, with auditors that never failed by themselves. A leader also has attempts that are abandoned, successors, a quorum,
+and auditors that can be wrong. Two requirements decided most of what follows: an honest worker never pays for a server's or an auditor's fault, and the run never deadlocks. The code is in `server/coordinator/audits/`.
 
-## Call
+## A conviction is not a revocation
 
-| When | Call |
+The design said that a conviction revokes the host, and that a pardon undoes it. Revocations are a grow-only set. The commit log, each replica, each record and the operator's cluster file hold copies, and every reader takes their union.
+
+| Option | Problem |
 |---|---|
-| Round 0, or the state is lost | `create_state(worker_count, tensor_count)`. `weigh_round` accepts a gap, and then widens the check of the corrections for about 200 rounds. |
-| While collecting | `find_weightless`. Seal those contributions, since they need audits, but do not count them toward Q. |
-| Sealing an attempt | `weigh_round(state, AuditInputs, settings, AuditPolicy(), secret)`. Use `result` as any rule's. |
-| The commit | Adopt the returned state. Results and picks between the seal and the commit must wait, and be applied to it. |
-| An auditor is idle | `assign_audit(state, is_readable, policy, secret)`, then send `running_audits[id].worker` and `.rounds`. |
-| It reports, disconnects or times out | `apply_result(state, id, ReplayResult, policy)`, with `LOST` for the last two. A new leader reports every running audit as lost. |
-| After each verdict | `find_pause_reason`. On `CONVICTED`, commit the conviction and revoke the host. `pardon_worker` undoes it. |
-| After each commit | `list_replacements` for the spares, `list_retained_rounds` for the workers, and `list_unaudited_workers` for `status` and the degraded exit. |
-| An index changes its host, for any reason | `replace_worker`. It clears the index's counts, so a host that lost an index through the rule must never get it back. |
+| Revoke, and store pardons as a second grow-only set | Six stores and their merges change. A host that is convicted, pardoned and convicted again needs counters. A client that reads a revocation writes it into the cluster file for good. |
+| Keep convictions in the rule's state | They are lost with it, and aggregators and standbys do not see them. |
+| **`Roster.dismissals`, in the committed membership** | None found. It is ordered, needs no round to commit, and already reaches every server that admits workers. |
 
-## Store
+No round is sealed while a conviction is uncommitted. A record's `convicted`, `replaced` and `pardoned` events are the difference between its roster and its parent's, so a failover can neither lose nor repeat one.
+One trap: `Record.get_revocations` fell back on the indices in `revoked` for old records, which would have turned the first conviction into a revocation by index.
 
-- `encode_state(state)` with each round, on the replicas. It holds sketches and unrevealed pins, so no worker may read it. Its format has no version yet.
-- In the record: the convictions, retirements and pardons, which must outlive the state, and `AuditedRound.correction_factor`, which a replay needs. After a lost state, the leader must put the convictions back; no function does that yet.
-- For each contribution, until no audit can name it: the header, and the aggregators' hashes of what they received.
-- A secret of at least 16 bytes, on the coordinators only. It must not be the sketch seed, which aggregators and auditors have.
+The same list holds the hosts that lost an index for missing states, resets, absence or few steps. The listed host is otherwise a fallback for a failed spare, and would return with cleared counts.
+A pardon resets the index like a handover. The rule's own `pardon_worker`, which suspended until the next audit, is deleted: in a paused run it would have left too few workers with weight.
+Above max(f, 1) convictions no spare is spent and no audit starts, since a wrong environment would go on to convict everyone from the same round.
 
-## Send
+## A missing state
 
-| Message | New fields |
+The rule counts a missing state at once, and retires at the second. An auditor behind a firewall would retire the whole fleet, and from the auditor that looks exactly like workers that withhold.
+
+| Option | Problem |
 |---|---|
-| `ContributionHeader` | The hash of the `CarriedState` that the round started from; the batch count; `is_reset`; `rate_sums`, the learning rate summed over the steps, per tensor or per group. Aggregators must refuse a negative or non-finite sum. The replay compares all of them, and `steps`. |
-| `Receipt` | The hash of the slice. |
-| To a worker | Its rounds in `list_retained_rounds`; an order to reset, if `standings.has_valid_state` is false; the request for a state. |
-| `Commit` | `correction_factor`. A sealed worker multiplies its correction by it before `absorb_aggregate`. |
-| From an auditor | The outcome; the first mismatched round; or `Projection.measure` of `ConsensusState.compute_implied_correction()` after the last round. It therefore needs the sketch seed. |
+| Count it only if the worker contributed after the request | An attacker is silent while it is picked, and is never counted. |
+| Count it only if the auditor's previous audit received a state | Each outage still costs one worker a count. |
+| Take any success that is reported after the miss as proof | That audit may have received its state before the outage. |
+| Proof per site | Attackers that hold a whole site are never counted, and keep a shared auditor busy. |
+| **Defer the audit, give that auditor an active worker, and retry once an audit that started after the miss has received its state** | A withholding attacker keeps its weight for one more audit and one more timeout. |
 
-## What the rule assumes of workers and auditors
+The retry also gives a restarting worker a second chance. An auditor whose newest audit failed does not count as present, so one that polls and never finishes an audit degrades the run like a dead one.
+Left open: a link that fails for exactly both tries, twice; and an auditor all of whose workers withhold, which ends as a degraded run.
 
-- **A worker keeps** the starting states of its last `RETAINED_STATE_COUNT` contributions, and those of its retained rounds.
-- **A round that was not sealed leaves no trace.** The worker returns to the state that its last contribution produced, less the offset and the residual. Otherwise its optimizer's state after a missed round has no history, and it can forge it at will.
-- **A reset is complete.** `is_reset` means the state that an auditor can build alone: no correction, and the optimizer and BatchNorm as at construction. Today a worker can reset its optimizer alone, and loads a correction from a file
-  or an aggregator after a restart or a divergence. In an audited run each of those must be a complete reset, or restore the exact committed state.
-- **An audit checks the next state too,** against the hash in the worker's next contribution, if there is one and it is not a reset.
-- **A state that is late, too large, malformed or beyond the bounds of the offset and the residual is `MISSING_STATE`,** and so is one that crashes the replay twice. `LOST` must be something that a worker cannot cause, since a lost random pick is dropped.
-- The second replay of a mismatch should go to another auditor. `assign_audit` does not know the auditors apart.
-- A round that rebases BatchNorm changes the model outside the aggregate. The simulator has no such round, so the check of the correction is untested across it.
+## The quorum
+
+The checklist said that contributions without weight do not count toward Q. That alone deadlocks. A suspension ends through the audit of a later round, which needs two more commits, so one crash in a fleet with
+exactly Q live workers would stop the run for good. So as many suspended workers keep their weight as Q needs. An attacker gains little: it is audited first, and a mismatch or a second missing state ends the exemption.
+A mismatched worker is never exempt, because its second replay needs no further round.
+
+A contribution that no audit could verify is not sealed at all: one that ignores the order to reset, or claims an environment that no auditor has. The first version sealed them without weight. That had two holes. Such a worker was never
+absent, so no spare came. And tasks follow a worker's newest environment, so an attacker could hide round r by claiming an unknown one in round r + 1. More than f unknown environments, or an auditor's environment that no worker claims, put the fault on the auditor.
+
+## What a successor may ask for
+
+A successor restores the state of the last seal, and with it audits that its predecessor has finished since. If the workers had been told to delete those states, the successor would find them missing. So the retained rounds
+are those of the current state and of the stored one. Any other stored state, from an earlier round or from before a `resume`, names no round at all, and the rule treats it as a gap.
+
+## Smaller decisions
+
+| Case | Decision |
+|---|---|
+| A calibration round | `skip_round` advances the state without a gap. As a gap, round 1 of every BatchNorm run would have widened the check of the corrections a thousandfold, for 200 rounds. No audit includes or spans the round, and contributions without weight do not vote in it. |
+| The last rounds | At the final commit all audits end, since workers exit and no record could hold a verdict. The last two rounds are never audited. |
+| `finish_by` | Nothing to do. It skips positions of the schedule, not round numbers, and the commit has the steps that a replay needs. |
+| A host with several indices | It loses all of them, and counts as one convicted index. |
+| The gain factor | The leader cannot compute its bits: a worker's depend on the fleet at its last join. So the worker claims it. A false claim is replaced by the true value, and fails its replay. In the round of an edit of the cluster file, any factor up to the maximum is accepted. |
+| Resets, absence and few steps | The rule counts rounds, and 18 short rounds are less than one restart. A worker must also stay listed for `run.takeover_seconds`. |
+| Wrong corrections of more than f workers | No spare, since that check has a tolerance and is then the likelier fault. |
+| A paused run | A verified round is not picked again, or auditors would replay it for as long as the pause lasts. |
+| Orders | Only the worker whose order has changed gets an announcement. A broadcast per audit would be 120 x 4,096 messages a round in the largest fleet (computed). |
+| The header | 20,000 rate sums are 107 kB in base64, and aiohttp's default limit is 8 kB. Servers now allow 128 kB, within the existing limit on a request's head. |
+
+`tests/faults/test_audits.py` kills the servers around commits, while mock workers delete every state that the protocol lets them delete.

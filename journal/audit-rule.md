@@ -1,6 +1,6 @@
 # The audited rule
 
-No real run can select this rule yet: nothing replays a round for the leader. [audit-leader.md](audit-leader.md) lists what that needs, and
+[audit-leader.md](audit-leader.md) explains how a leader uses this rule, and
 [audit-attacks.md](audit-attacks.md) has the results. Every accuracy here is simulated.
 
 ## Problem
