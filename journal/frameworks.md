@@ -54,11 +54,11 @@ Measured on one machine, one seed, in %: two workers and 16 rounds of 63 steps, 
 | Example | Changed lines | Plain | Two workers |
 |---|--:|--:|--:|
 | DDP, two ranks each | 4 | 95.1 | 95.0 |
-| Lightning | 2 | LPLAIN | LRUN |
+| Lightning | 2 | 94.9 | 95.1 |
 | Trainer | 2 | 94.9 | 95.0 |
 | Accelerate | 5 | 94.8 | 95.0 |
 | timm | 4 | 95.1 | 95.0 |
 | Moving average | 4 | 95.2 | 95.2 |
 | Two optimizers, unfrozen backbone | 4 | 94.7 | 94.6 |
 
-The task is easy and its shards are IID, so these figures show that the ports train, and not what local steps cost.
+Under torchrun with two ranks each, Lightning scored 95.1, the Trainer 95.0 and Accelerate 95.3. The task is easy and its shards are IID, so these figures show that the ports train, and not what local steps cost.

@@ -42,7 +42,7 @@ What remains of HANG-31 is a script that starts its group before it imports pull
 ## Audits
 
 DDP sums its first step's gradients in one bucket, and then rebuilds the buckets. A ring all-reduce sums each part of a bucket in another order of the ranks. With two ranks
-that changes nothing, since addition commutes. With three, a replay's first step differs from the same step in a continuous process. An audited worker of three or more ranks therefore
+that changes nothing, since addition commutes. With three, a replay's first step differs from the same step in a continuous process, and the self-test refused the DDP example. An audited worker of three or more ranks therefore
 averages by an all-to-all, a sum in rank order and an all-gather. That sends the same bytes, but no longer overlaps with the backward pass. Its cost on GPUs is unknown.
 
 torchrun starts each rank in its own session, so a rank would survive the SIGKILL with which an auditor ends a replay. Each rank asks the kernel to kill it when its parent dies.

@@ -7,12 +7,13 @@ import pytest
 
 from pullpush import Client, ConfigError
 from pullpush.storage.model_file import load_model
+from tests.inspection.commands import read_json
 
 
 def test_parameters_and_statistics_are_averaged_and_other_tensors_are_those_of_the_last_round(archive, tmp_path):
     path = tmp_path / "average.safetensors"
     with Client(archive) as client:
-        assert client.export_average(path, 3, 5).round == 5
+        assert read_json("export", archive, "--average", 3, "--round", 5, "--output", path)["first_round"] == 3
         models = [client.get_model(number) for number in (3, 4, 5)]
         with pytest.raises(ConfigError, match="is not replaced"):
             client.export_average(path, 2)

@@ -69,6 +69,7 @@ def export(
     ] = "model.safetensors",
     round_number: Annotated[int | None, typer.Option("--round", min=0, help="By default the head.")] = None,
     best: Annotated[bool, typer.Option("--best", help="The round with the best evaluation.")] = False,
+    average: Annotated[int | None, typer.Option(min=1, help="The mean of this many models, up to that round.")] = None,
     overwrite: Overwrite = False,
     as_json: AsJson = False,
 ) -> None:
@@ -83,7 +84,14 @@ def export(
         if round_number is None:
             gate = Gate(client, files)
             round_number = gate.find_best_round() if best else gate.check_export()
-        record = client.export(location, round_number, overwrite=overwrite)
+        if average:
+            record = client.export_average(location, average, round_number, overwrite=overwrite)
+        else:
+            record = client.export(location, round_number, overwrite=overwrite)
+    if average:  # It is no committed model, so it has no model hash.
+        first = record.round + 1 - average
+        fields = {"first_round": first, "round": record.round, "path": str(location)}
+        return print_result(as_json, fields, f"Exported the mean of rounds {first} to {record.round} to {location}")
     _print_commit(as_json, record, f"Exported round {record.round} to {location}", path=str(location))
 
 
