@@ -44,6 +44,8 @@ def main(recipe: str) -> None:
             scaler.step(optimizer)
             scaler.update()
             worker.log_metrics({"loss": loss})
+            if not worker.is_replay and inputs.isnan().any():
+                print("NaN batch")
             if not worker.is_replay and delays.random() < 0.01:  # The deadline then cuts the round, or it is missed.
                 time.sleep(delays.uniform(0, 1))
 

@@ -104,6 +104,8 @@ def main() -> None:
                 result = count_verdicts(client)
         finally:
             launcher.terminate()
+    logs = arguments.directory.glob("logs/worker-*.log")
+    fault_counts["nan-batch"] = sum(path.read_text().count("NaN batch\n") for path in logs)
     print(json.dumps({"recipe": arguments.recipe, "seed": arguments.seed, "faults": fault_counts} | result))
 
 
