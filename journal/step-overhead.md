@@ -1,0 +1,57 @@
+# The worker's cost per step
+
+## The problem
+
+Fleet BatchNorm tripled the operators of a ResNet-50 step, from 411 to 1,232. Nearly all of the added ones work on one value per channel. On a GPU each is a kernel launch, so a host-bound step pays for them.
+The targets are 600 operators, 2.5 ms of added host time and no wait for the device. **No GPU could be started, so every figure is from a CPU.**
+
+The probe has ResNet-50's 53 layers and 161 tensors at a sixteenth of the width, with two 32 x 32 images, so that arithmetic is negligible.
+
+## Options
+
+Operators of one step, without views. All but the first and the last row are counted on paper.
+
+| Option | Added per layer | Step | Cost |
+|---|--:|--:|---|
+| Release 0.3.0 | 15 | 1,232 | |
+| Count calls and batch sizes in Python | 12 | 1,070 | A CUDA graph repeats no Python, so a captured call takes the plain form. |
+| Also normalize with the batch's statistics, and add `input_scale * input` afterwards | 8 | 860 | One more pass over the activations. |
+| Also multiply all gains by their coefficients once per forward pass | 6 | 760 | The products can be stale. |
+| Also `cat` and `split` them under plain autograd | 4 | 660 | A skipped layer gets a zero gradient in place of None, so momentum and weight decay move it. A second backward pass fails. |
+| **Also compute all gains' gradients in one node of our own** | 2 | **557** | They arrive at the end of the backward pass. |
+
+`joined_factors.py` has the last. Each layer leaves four per-channel sums with the pass, and an empty tensor makes the joining node run after all layers. What keeps it exact:
+
+- A layer's factors serve one call. A second call, a new batch or a changed parameter version starts a new pass. A write through `.data` in the middle of a forward pass is seen one pass late.
+- The sums are keyed by the backward pass, so a gradient with respect to the inputs alone leaves nothing for a later one.
+- The layers are not joined under `torch.distributed`, which overlaps its reductions with the backward pass, nor while a gain or a bias has a gradient hook, which would be called with None for a skipped layer.
+  A call without gradients and a second derivative also take the per-layer form.
+- On a CPU, an input above 32,768 values keeps the form without the extra pass. On a GPU the extra pass is assumed to be cheaper than four launches. For a batch of 64 it moves 4.3 GB (computed), so a device-bound step may lose.
+
+## Results
+
+Measured on one quiet machine, alternated three times with release 0.3.0.
+
+| | 0.3.0 | Now | Target |
+|---|--:|--:|--:|
+| Operators in the step | 1,232 | 557 | 600 |
+| The plain step, ms | 9.4, 10.2, 12.2 | 9.8, 15.0, 9.5 | |
+| Added in the step, ms | 9.8, 10.5, 12.4 | 7.6, 10.5, 7.4 | 2.5 |
+| Added between steps, ms | 1.4, 1.6, 1.7 | 1.6, 2.0, 1.5 | |
+
+The outlier filter adds about 50 operators between steps, for a total just above 600.
+
+**The host time is missed by a factor of three.** I expected it to follow the operators. But a small operator costs 2 µs here, and Python costs about 100 µs a layer: the redirection through `__torch_function__`, the autograd
+function in both directions, and `torch.ops`. The clip and the drift correction add 2 ms, because a CPU runs a `_foreach` operator tensor by tensor. Overriding `nn.Module._call_impl` might save 2 ms more. It was not built, since it would still miss.
+
+Returning a bias's gradient from its layer cost 106 copies: the pass holds that tensor too, so autograd cannot take it over.
+
+## Waits for the device
+
+| Wait | Now |
+|---|---|
+| A trained layer that is never called: one read in every step | None. A Python count shows an eager call, and a tensor's version a compiled one. |
+| 265 copies to the device in every window of 32 steps | Two transfers, and one read. |
+| The finiteness of the optimizer: two passes over each tensor per round | One sum. `isfinite` runs only if that overflows. |
+| `found_inf` of a fused optimizer under a `GradScaler` | **Remains.** The step count and the handling of stalls depend on it. |
+| A learning rate that is a tensor on the device | **Remains.** A cache by version would miss a write through `.data`, and scale the correction wrongly. |
