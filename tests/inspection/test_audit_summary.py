@@ -40,10 +40,11 @@ def test_pardon_withdraws_a_conviction_and_the_newest_passed_round_counts(archiv
     statistics = create_statistics(
         archive,
         round_4=create_events((1, "convicted", (1,)), (2, "convicted", (2,)), (3, "passed", (1, 2)), detail="<i>\x1b"),
-        round_6=create_events((1, "pardoned", ()), (3, "passed", (1,)), (4, "passed", (4,))),
+        round_6=create_events((1, "pardoned", ()), (3, "passed", (1,)), (4, "passed", (4,))) | {"revoked": (2,)},
     )
     summary = summarize_statistics(statistics)
     assert (summary["convicted_workers"], summary["verified_rounds"][2:5]) == ([2], [0, 2, 4])
+    assert "no spare took over the data of the convicted worker 2" in summary["warnings"]
     rows = dict(list_audit_rows(statistics.audits, head_round=6))
     assert rows["Audits"] == "2 convicted, 1 pardoned, 3 passed"
     assert rows["Verified"] == "2 of 12 workers; median 2 rounds ago, longest 4 (worker 3)"

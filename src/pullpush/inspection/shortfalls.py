@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from statistics import median_high
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.inspection.audits import describe_unaudited_workers
+from pullpush.inspection.audits import describe_unaudited_workers, format_indices
 from pullpush.inspection.oscillation import describe_oscillation
 from pullpush.inspection.run_statistics import RunStatistics, describe_left_out_workers
 
@@ -77,6 +77,8 @@ def find_shortfalls(statistics: RunStatistics) -> list[Shortfall]:
         shortfalls.append(Shortfall(describe_unaudited_workers(audits), is_severe=True))
     elif audits and round_count and not any(audits.verified_rounds):
         shortfalls.append(Shortfall("no worker has passed an audit, so none is verified"))
+    if audits and (unreplaced := sorted(set(audits.convicted_workers).intersection(statistics.records[-1].revoked))):
+        shortfalls.append(Shortfall(f"no spare took over the data of the convicted {format_indices(unreplaced)}"))
     faulty_sites = _find_faulty_sites(statistics, settings.get("algorithm.byzantine_fraction", 0.0))
     missing_sites = _find_sites_without_contributions(statistics)
     for site, absent_count in statistics.absent_round_counts.items():
