@@ -28,6 +28,8 @@ class AuditFleet:
             AlgorithmSettings(), worker_count=worker_count, round_count=1500, local_steps=100
         )
         self.state = create_state(worker_count, tensor_count)
+        self.sketches = {}
+        """By (round, worker): what an auditor gets from a cleared state. By default it is the contribution's own."""
         self.generator = np.random.default_rng(0)
         self.shift = self.generator.standard_normal(SKETCH_SIZE) / np.sqrt(SKETCH_SIZE)
 
@@ -68,6 +70,8 @@ class AuditFleet:
         """Commits a round. Returns each worker's kept fraction of its weight, which is NaN if it is absent."""
         self.audited_round = weigh_round(self.state, inputs, self.settings, self.policy, self.secret)
         self.state = self.audited_round.state
+        for worker in self.state.newest_evidence.probes:
+            self.sketches[inputs.round_number, worker] = inputs.sealed.sketches[inputs.sealed.workers == worker][0]
         fractions = np.full(self.worker_count, np.nan)
         fractions[inputs.sealed.workers] = self.audited_round.result.weight_fractions
         return fractions
@@ -87,7 +91,7 @@ class AuditFleet:
         audit = self.state.running_audits[audit_id]
         sketches = np.zeros((self.tensor_count, TENSOR_SKETCH_SIZE), np.float32)
         sketches[:, : audit.correction.shape[1]] = audit.correction + correction_error
-        result = ReplayResult(outcome, audit.rounds[-1], sketches)
+        result = ReplayResult(outcome, audit.rounds[-1], sketches, self.sketches.get((audit.rounds[-1], audit.worker)))
         self.state, verdict = apply_result(self.state, audit_id, result, self.policy)
         return verdict
 

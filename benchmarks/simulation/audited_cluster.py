@@ -3,12 +3,14 @@
 import os
 import pickle
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.simulation.auditors import AuditOptions, AuditorPool, StoredRound
 from benchmarks.simulation.cluster import Attack, Simulation
+from benchmarks.simulation.network import Optimizer
 from benchmarks.simulation.problem import Scenario, get_learning_rate
 from pullpush.algorithm.audit.corrections import fold_sketches
 from pullpush.algorithm.audit.inputs import AuditInputs
@@ -18,7 +20,7 @@ from pullpush.algorithm.audit.state import Status, create_state
 from pullpush.algorithm.audit.verdicts import Verdict, find_pause_reason
 from pullpush.algorithm.audit.weights import weigh_round
 from pullpush.algorithm.codec import encode
-from pullpush.algorithm.kernels import Doubles, Floats, Indices
+from pullpush.algorithm.kernels import Bytes, Doubles, Floats, Indices
 from pullpush.algorithm.rules.interface import RuleInputs, RuleResult
 from pullpush.algorithm.settings import AlgorithmSettings
 
@@ -65,6 +67,8 @@ class AuditedSimulation(Simulation):
         self._is_reset = np.ones(worker_count, np.bool_)
         self._return_rounds = np.zeros(worker_count, np.int64)
         """The value of `round_number` from which a spare or a restarted worker trains."""
+        self._batch_sources: dict[int, tuple] = {}
+        self._cleared_sketches: dict[int, Floats] = {}
         self._crash_generator = np.random.default_rng([scenario.seed, 78])
 
     def list_active_members(self) -> list[int]:
@@ -85,6 +89,27 @@ class AuditedSimulation(Simulation):
     def sketch_correction(self, worker: int) -> Floats:
         """Returns what an auditor would measure."""
         return self.sketcher.measure(encode(self.states[worker].compute_implied_correction(), 32), 32)[2]
+
+    def _train_worker(self, worker: int, step_count: int, channel_payloads: dict[str, Bytes]) -> Bytes:
+        self._batch_sources[worker] = self._generators[worker].bit_generator.state, step_count
+        return super()._train_worker(worker, step_count, channel_payloads)
+
+    def _sketch_cleared_round(self, worker: int, rate: float) -> Floats:
+        """Trains the open round again, on the same batches, with a new optimizer and new BatchNorm offsets."""
+        state, shard, network = self.states[worker], self._shards[worker], self.network
+        generator = np.random.default_rng()
+        generator.bit_generator.state, step_count = self._batch_sources[worker]
+        samples = generator.integers(len(shard[1]), size=(step_count, 1, self.problem.batch_size))
+        parameters, statistics, fleet = state.start.copy(), self.statistics.copy(), None
+        if worker in self._fleet_statistics:
+            fleet = network.create_fleet_statistics(self.scenario.local_steps)
+            fleet.begin_round(self.round_number + 1, statistics[network.statistics_indices].astype(float), rate)
+        optimizer = Optimizer(
+            self.scenario.optimizer, self.problem.weight_decay, len(parameters), self.settings.second_moment
+        )
+        options = {"adjustment": self._adjustments[worker], "correction": state.correction, "fleet": fleet}
+        network.train(shard, samples, parameters, statistics, optimizer, rate, **options)
+        return self.sketcher.measure(encode(parameters - state.start, 32), 32)[0]
 
     def _restart_worker(self, worker: int, delay: int) -> None:
         self.reset_worker(worker)
@@ -127,6 +152,9 @@ class AuditedSimulation(Simulation):
         self.audit_state = audited_round.state
         self.scores[workers] = audited_round.scores
         self._is_reset[workers] = False
+        self._cleared_sketches = {
+            worker: self._sketch_cleared_round(worker, rate) for worker in self.audit_state.newest_evidence.probes
+        }
         for worker in workers:
             self.states[worker].correction *= audited_round.correction_factor
         return audited_round.result
@@ -156,6 +184,7 @@ class AuditedSimulation(Simulation):
                 errors = fold_sketches(stored_round.correction_sketches) - evidence.corrections[index]
                 error = float(np.linalg.norm(errors * evidence.correction_scales[index, :, None]))
                 self.max_correction_error = max(self.max_correction_error, error)
+            stored_round = replace(stored_round, cleared_sketch=self._cleared_sketches.get(worker))
             self.auditors.store_round(worker, self.round_number, stored_round)
 
     def summarize_audits(self, start_round: int) -> dict:

@@ -45,6 +45,8 @@ class StoredRound:
     is_withheld: bool
     correction_sketches: Floats | None
     """Of the correction after the round. None stands for exactly what the leader expects."""
+    cleared_sketch: Floats | None = None
+    """Of the update from a cleared state, if the leader has a probe of this contribution."""
 
 
 @dataclass
@@ -99,7 +101,7 @@ class AuditorPool:
                 return ReplayResult(Outcome.MISMATCH, audit.rounds[index]), index + 1
         if (sketches := rounds[-1].correction_sketches) is None:
             sketches = np.pad(audit.correction, ((0, 0), (0, TENSOR_SKETCH_SIZE - audit.correction.shape[1])))
-        return ReplayResult(Outcome.MATCH, correction_sketches=sketches), len(rounds)
+        return ReplayResult(Outcome.MATCH, None, sketches, rounds[-1].cleared_sketch), len(rounds) + bool(audit.probe)
 
     def run_round(self, state: AuditState, is_up: bool) -> AuditState:
         """Returns `state` after all that the auditors do from its round's commit until the next round is sealed."""

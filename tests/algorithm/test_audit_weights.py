@@ -86,6 +86,22 @@ def test_bias_of_one_round_raises_no_allowance():
     assert (1 + fleet.state.standings.allowances[0] < 1.2 * limits).all()
 
 
+@pytest.mark.parametrize(
+    ("share", "min_ratio", "max_ratio"),
+    [(1, 2, 100), (0.8, 1.5, 100), (0, 1, 1.01), (np.nan, 1, 1.01), (None, 1, 1.01)],
+)
+def test_allowance_rises_only_as_far_as_a_cleared_state_gives_the_bias(share, min_ratio, max_ratio):
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(10)
+    fleet.run_rounds(4, shifts=dict.fromkeys(range(4), 1))
+    key = fleet.state.pins[0].rounds[-1], 0
+    noise = fleet.create_inputs().sealed.sketches[0]
+    fleet.sketches[key] = None if share is None else share * fleet.sketches[key] + (1 - share) * noise
+    limits = 1 + fleet.state.standings.allowances[0]
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    assert min_ratio <= ((1 + fleet.state.standings.allowances[0]) / limits).max() < max_ratio
+
+
 def test_bias_that_follows_a_reset_raises_no_allowance():
     fleet = AuditFleet(suspect_share=1.0)
     fleet.run_rounds(10)

@@ -74,6 +74,8 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     mismatched_round: int | None = None
     correction_sketches: bytes = b""
     """With `match`: float32 tensor sketches of the drift correction with which the last replay ended."""
+    cleared_sketch: bytes = b""
+    """With `match` and `needs_cleared_sketch`: the float32 sketch of that update, or nothing if it failed."""
     detail: str = ""
     """What differed or failed, for the operator."""
     replay_seconds: float = 0.0

@@ -29,3 +29,5 @@ class AuditTask(Struct, frozen=True, kw_only=True):
     contributions: tuple[AuditedContribution, ...]
     worker_count: int = 0
     """That of the committed membership, which bounds the one in each claim."""
+    needs_cleared_sketch: bool = False
+    """Whether a match must be followed by the last round from a cleared state: see journal/forged-state.md."""

@@ -31,6 +31,7 @@ def _create_audit(evidence: Evidence, index: int, policy: AuditPolicy, *, is_sus
         is_tensor_filtered=bool(evidence.is_tensor_filtered[index]),
         correction=evidence.corrections[index].copy(),
         correction_scales=evidence.correction_scales[index].copy(),
+        probe=evidence.probes.get(int(evidence.workers[index])) if is_suspect else None,
     )
 
 

@@ -39,6 +39,8 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Of the drift correction's effect on one update, in spreads, beyond what quantization explains."""
     distrusts_resets: bool = True
     """Whether an audit raises no allowance soon after a reset, or after a missing state or a wrong correction."""
+    probes_states: bool = True
+    """Whether an audit raises an allowance only as far as a round from a cleared state has the same bias."""
     recovery_decay: float = 0.3
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
     corrections have absorbed the attack, and would go on to apply five times as much of it."""

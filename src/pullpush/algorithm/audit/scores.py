@@ -32,6 +32,9 @@ class Scores:
     biases: Doubles
     resemblances: Doubles
     """The largest projection on a failed worker's signature, in robust standard deviations of all projections."""
+    changes: Floats
+    """Each sketch's difference from what is usual for its worker, in multiples of `unit`."""
+    unit: float
 
 
 def _select_references(contribution_count: int, round_number: int, secret: bytes) -> Indices:
@@ -40,16 +43,17 @@ def _select_references(contribution_count: int, round_number: int, secret: bytes
     return np.sort(np.argsort(keys, kind="stable")[:MAX_REFERENCE_COUNT])
 
 
-def _compute_deviations(sketches: Doubles, step_fractions: Doubles, references: Indices) -> Floats:
-    """Returns each clipped sketch minus its share of the median one, in units of the median distance between them."""
+def _compute_deviations(sketches: Doubles, step_fractions: Doubles, references: Indices) -> tuple[Floats, float]:
+    """Returns each clipped sketch minus its share of the median one, and their unit: the median of their norms."""
     scale = max(sketches.max(), -sketches.min())
     deviations = (sketches / (scale or 1.0)).astype(np.float32)
     center = compute_trimmed_mean(deviations[references], len(references))
     fractions = np.clip(step_fractions / (np.median(step_fractions) or 1.0), 0, 1).astype(np.float32)
     deviations -= fractions[:, None] * center
     # The lower bound keeps rounding errors among identical updates from counting as deviations.
-    deviations /= np.float32(max(np.sqrt(np.median(compute_inner_products(deviations, deviations))), 1e-4))
-    return deviations
+    median_norm = np.float32(max(np.sqrt(np.median(compute_inner_products(deviations, deviations))), 1e-4))
+    deviations /= median_norm
+    return deviations, float(scale * median_norm)
 
 
 def _compute_group_biases(rows: Floats, references: Indices, group_size: int) -> tuple[Doubles, Doubles]:
@@ -93,7 +97,7 @@ def update_scores(state: AuditState, inputs: AuditInputs, sketches: Doubles, gro
     """Takes the clipped sketches. Advances the moving averages and the allowances in the tables of `state`."""
     workers, histories, allowances = inputs.sealed.workers, state.histories, state.standings.allowances
     references = _select_references(len(workers), inputs.round_number, secret)
-    deviations = _compute_deviations(sketches, inputs.sealed.step_fractions, references)
+    deviations, unit = _compute_deviations(sketches, inputs.sealed.step_fractions, references)
     averages, baselines = histories.averages[workers], histories.baselines[workers]
     averages += np.float32(FAST_RATE) * (deviations - averages)
     changes = deviations - baselines
@@ -108,4 +112,4 @@ def update_scores(state: AuditState, inputs: AuditInputs, sketches: Doubles, gro
     allowances[workers] += rates[:, None] * (np.clip(biases, 1, MAX_ALLOWANCE_RATIO * limits) - limits)
     histories.averages[workers], histories.baselines[workers] = averages, baselines
     resemblances = np.maximum(*(_compute_resemblances(rows, state.signatures) for rows in (changes, averages)))
-    return Scores(scores, biases, resemblances)
+    return Scores(scores, biases, resemblances, changes, unit)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from pullpush.algorithm.audit.inputs import Mask
+from pullpush.algorithm.audit.probes import Probe
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.algorithm.rules.filter_state import MAX_TENSOR_SUM_COUNT
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
@@ -106,10 +107,12 @@ class Evidence(Struct, frozen=True, kw_only=True):
     """The expected sketch of the drift correction after this round."""
     correction_scales: Floats
     """[contribution, tensor]: converts an error of that sketch to units of its tolerance."""
+    probes: dict[int, Probe]
+    """By worker: one for each contribution whose passed audit would gain its worker more than a suspect's margin."""
 
 
 class Audit(Struct, frozen=True, kw_only=True):
-    """One row of Evidence. An auditor needs only `worker` and `rounds`."""
+    """One row of Evidence. An auditor needs only `worker`, `rounds` and whether there is a `probe`."""
 
     worker: int
     rounds: tuple[int, ...]
@@ -122,6 +125,8 @@ class Audit(Struct, frozen=True, kw_only=True):
     is_tensor_filtered: bool
     correction: Floats
     correction_scales: Floats
+    probe: Probe | None = None
+    """If present, the auditor must also train the last round from a cleared state."""
     has_mismatched: bool = False
 
 

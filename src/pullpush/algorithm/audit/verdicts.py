@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.corrections import measure_correction_error
 from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.probes import measure_explained_fraction
 from pullpush.algorithm.audit.state import Audit, AuditState, Status, copy_table, void_audits
 from pullpush.algorithm.kernels import Floats
 
@@ -40,6 +41,8 @@ class ReplayResult:
     """Required with MISMATCH."""
     correction_sketches: Floats | None = None
     """Required with MATCH: the tensor sketches of the drift correction with which the last replay ended."""
+    cleared_sketch: Floats | None = None
+    """With MATCH, for an audit with a probe: the sketch of the last round's update from a cleared state."""
 
 
 class Verdict(StrEnum):
@@ -69,16 +72,18 @@ def _raise_alert(state: AuditState, worker: int) -> AuditState:
     return replace(state, signatures=signatures[-MAX_SIGNATURE_COUNT:], failure_round=state.round_number)
 
 
-def _apply_pass(state: AuditState, audit: Audit, policy: AuditPolicy) -> AuditState:
+def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, policy: AuditPolicy) -> AuditState:
     worker = audit.worker
+    fraction = measure_explained_fraction(audit.probe, cleared_sketch) if audit.probe else 1.0
     standings = copy_table(state.standings)
     standings.verified_rounds[worker] = max(standings.verified_rounds[worker], audit.rounds[-1])
     if audit.is_suspect:  # A single round also matches if its starting state was forged.
         standings.statuses[worker] = Status.ACTIVE
-        standings.allowances[worker] = np.maximum(standings.allowances[worker], audit.biases - 1)
+        standings.allowances[worker] = np.maximum(standings.allowances[worker], fraction * audit.biases - 1)
         standings.cleared_resemblances[worker] = max(standings.cleared_resemblances[worker], audit.resemblance)
         if audit.is_tensor_filtered:
-            standings.tensor_exemption_ends[worker] = state.round_number + policy.tensor_exemption_round_count
+            round_count = int(fraction * policy.tensor_exemption_round_count)
+            standings.tensor_exemption_ends[worker] = state.round_number + round_count
     return replace(state, standings=standings)
 
 
@@ -123,13 +128,13 @@ def apply_result(
         return _set_status(state, worker, Status.CONVICTED), Verdict.CONVICTED
     if outcome == Outcome.MISMATCH:
         state = _set_status(void_audits(_raise_alert(state, worker), worker), worker, Status.MISMATCHED)
-        repeat = replace(audit, rounds=(result.mismatched_round,), has_mismatched=True)
+        repeat = replace(audit, rounds=(result.mismatched_round,), probe=None, has_mismatched=True)
         return replace(state, pins=state.pins | {worker: repeat}), Verdict.REPEAT
     if audit.has_mismatched:  # One of the two auditors is faulty, so a later round decides.
         return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
     if correction_sketches is None or not measure_correction_error(audit, correction_sketches) <= 1:
         return _apply_failure(_raise_alert(state, worker), worker, is_state_missing=False)
-    return _apply_pass(state, audit, policy), Verdict.PASSED
+    return _apply_pass(state, audit, result.cleared_sketch, policy), Verdict.PASSED
 
 
 def find_pause_reason(convicted_workers: Sequence[int], byzantine_count: int) -> str | None:

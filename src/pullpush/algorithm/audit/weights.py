@@ -9,6 +9,7 @@ from pullpush.algorithm.audit.corrections import ExpectedCorrections, update_cor
 from pullpush.algorithm.audit.inputs import AuditInputs, Mask
 from pullpush.algorithm.audit.picks import update_pins
 from pullpush.algorithm.audit.policy import AuditPolicy
+from pullpush.algorithm.audit.probes import create_probe
 from pullpush.algorithm.audit.scores import Scores, update_scores
 from pullpush.algorithm.audit.spares import update_irregularities
 from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table
@@ -113,6 +114,7 @@ def _create_evidence(
     scores: Scores,
     corrections: ExpectedCorrections,
     clip_factors: Doubles,
+    sketches: Doubles,
     is_tensor_filtered: Mask,
 ) -> Evidence:
     workers, histories, standings = inputs.sealed.workers, state.histories, state.standings
@@ -133,8 +135,14 @@ def _create_evidence(
     is_distrusted &= inputs.round_number <= standings.voided_rounds[workers] + DISTRUST_ROUND_COUNT
     is_distrusted |= histories.reset_rates[workers] > DISTRUST_RESET_RATE
     is_distrusted &= policy.distrusts_resets
-    # A forged state can cause a bias in one round that replays exactly, so both replayed rounds must have the bias.
-    lasting_biases = np.minimum(scores.biases, histories.last_biases[workers])
+    # Only a bias that both replayed rounds have counts, so that a single odd round needs no probe.
+    biases = np.minimum(scores.biases, histories.last_biases[workers]) * ~is_distrusted[:, None]
+    is_tensor_filtered = is_tensor_filtered & ~is_distrusted
+    needs_probe = is_tensor_filtered | (biases > policy.suspect_score * (1 + standings.allowances[workers])).any(axis=1)
+    probes = {
+        int(workers[index]): create_probe(sketches[index], scores.changes[index].astype(np.float64) * scores.unit)
+        for index in np.flatnonzero(needs_probe & policy.probes_states)
+    }
     return Evidence(
         round_number=inputs.round_number,
         workers=workers.copy(),
@@ -142,11 +150,12 @@ def _create_evidence(
         nominal_weights=nominal_weights,
         pick_shares=pick_shares,
         priorities=pick_shares * np.square(excesses),
-        biases=lasting_biases * ~is_distrusted[:, None],
+        biases=biases,
         resemblances=scores.resemblances,
-        is_tensor_filtered=is_tensor_filtered & ~is_distrusted,
+        is_tensor_filtered=is_tensor_filtered,
         corrections=corrections.sketches,
         correction_scales=corrections.scales,
+        probes=probes,
     )
 
 
@@ -200,6 +209,7 @@ def weigh_round(
         scores=scores,
         corrections=corrections,
         clip_factors=clip.factors,
+        sketches=sketches,
         is_tensor_filtered=tensor_trust.min(axis=1) < TENSOR_SUSPECT_TRUST,
     )
     state.histories.last_rounds[sealed.workers] = inputs.round_number

@@ -7,7 +7,7 @@ from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import assign_audit
 from pullpush.algorithm.audit.state import Status, copy_table
 from pullpush.algorithm.audit.verdicts import Outcome, ReplayResult, Verdict, apply_result
-from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 from pullpush.errors import RefusedError
 from pullpush.protocol.audit import AuditEvent, AuditorPoll, AuditReport
 from pullpush.protocol.audit_task import AuditTask
@@ -100,6 +100,7 @@ class AuditDispatcher:
                     host=roster.hosts[worker],
                     contributions=contributions,
                     worker_count=len(roster.hosts),
+                    needs_cleared_sketch=state.running_audits[rule_id].probe is not None,
                 )
                 return pool.add_audit(name, rule_id, task, now, is_retry=False)
         return None
@@ -115,5 +116,9 @@ class AuditDispatcher:
             shape = self.history.state.histories.corrections.shape[1], TENSOR_SKETCH_SIZE
             if len(report.correction_sketches) != 4 * shape[0] * shape[1]:
                 raise RefusedError("malformed", f"correction_sketches must be float32 values of the shape {shape}")
-            return ReplayResult(outcome, None, np.frombuffer(report.correction_sketches, "<f4").reshape(shape))
+            if len(report.cleared_sketch) not in (0, 4 * SKETCH_SIZE):
+                raise RefusedError("malformed", f"cleared_sketch must be empty or {SKETCH_SIZE} float32 values")
+            correction_sketches = np.frombuffer(report.correction_sketches, "<f4").reshape(shape)
+            cleared_sketch = np.frombuffer(report.cleared_sketch, "<f4") if report.cleared_sketch else None
+            return ReplayResult(outcome, None, correction_sketches, cleared_sketch)
         return ReplayResult(outcome)
