@@ -18,6 +18,18 @@ def test_worker_that_missed_two_rounds_is_expected_only_in_every_16th_until_it_d
     assert expected_rounds == [1, 2, 16, 32, 41, 42]
 
 
+def test_round_does_not_wait_for_very_few_workers_that_have_neither_delivered_nor_verified_the_head():
+    workers = set(range(100))
+    fleet = Fleet(workers, lambda: 100)
+    assert fleet.get_expected(1, set()) == workers
+    fleet.close_round(1, workers - {0, 1, 2, 3}, 1.0)
+    assert fleet.get_expected(2, set()) == workers
+    fleet.add_report(0, WorkerReport(kind="verified", round=1), 2)
+    fleet.add_report(1, WorkerReport(kind="verified", round=0), 2)
+    assert fleet.get_expected(2, set()) == workers - {1, 2, 3}
+    assert fleet.get_expected(16, set()) == workers
+
+
 def test_round_1_waits_10_seconds_after_its_quorum_for_workers_that_are_starting():
     state, connected = open_round(create_config(), number=1, deadline=1.0), set(range(15))
     deliver(state, connected, 2)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from pullpush.concurrency import Signal
 from pullpush.protocol.messages import WorkerReport
+from pullpush.server.coordinator.round_state import GRACE_FRACTION
 
 MAX_MISS_COUNT = 2
 ABSENT_RETRY_INTERVAL = 16
@@ -38,6 +39,8 @@ class Fleet:
         self._miss_counts: Counter[int] = Counter()
         self.missing: set[int] = set()
         """The workers that were connected, and missed the last MAX_MISS_COUNT rounds."""
+        self._present: set[int] = set()
+        """The workers that were sealed in the last committed round, or have verified it."""
         self._divergence_counts: Counter[int] = Counter()
         self._verifications: dict[int, _Verification] = {}
         self._reported = Signal()
@@ -52,7 +55,13 @@ class Fleet:
 
     def get_expected(self, round_number: int, revoked: Set[int]) -> Set[int]:
         """Returns the workers that a round waits for."""
-        return self.connected - revoked - (self.missing if round_number % ABSENT_RETRY_INTERVAL else set())
+        workers = self.connected - revoked
+        if round_number % ABSENT_RETRY_INTERVAL == 0:
+            return workers
+        workers -= self.missing
+        # These are lost or have just joined. The wait for so few costs the others more steps than they can add.
+        absent = workers - self._present
+        return workers - absent if len(absent) <= GRACE_FRACTION * len(workers) else workers
 
     def get_diverged(self) -> set[int]:
         """Returns the workers whose training diverged repeatedly in the open round."""
@@ -74,6 +83,7 @@ class Fleet:
         """Counts who missed a committed round, and starts collecting its verifications."""
         self._miss_counts = Counter({worker: self._miss_counts[worker] + 1 for worker in self.connected - sealed})
         self.missing = {worker for worker, count in self._miss_counts.items() if count >= MAX_MISS_COUNT}
+        self._present = set(sealed)
         self._divergence_counts.clear()
         self._verifications[round_number] = _Verification(sealed, round_seconds, sealed_at)
 
@@ -83,6 +93,8 @@ class Fleet:
             if report.round == open_round:
                 self._divergence_counts[worker] += 1
             return
+        if report.round == open_round - 1:
+            self._present.add(worker)
         now = time.monotonic()
         for round_number, verification in self._verifications.items():
             if round_number > report.round or worker in verification.verified_at:
