@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import tempfile
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -38,7 +39,17 @@ class Audit:
     task: AuditTask
     is_stalled: bool = False
     """Whether it only waits for its state, or for the leader to take its report."""
-    replay_seconds: float = 0.0
+    seconds: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    """By phase. The wait for the state and that for the script's start overlap the phases before them."""
+
+    @contextlib.contextmanager
+    def measure_phase(self, name: str) -> Iterator[None]:
+        """Adds the duration of the block to `seconds`."""
+        started_at = time.monotonic()
+        try:
+            yield
+        finally:
+            self.seconds[name] += time.monotonic() - started_at
 
 
 @dataclass(frozen=True)
@@ -68,7 +79,7 @@ class Replayer:
             mismatched_round=result.mismatched_round,
             correction_sketches=result.correction_sketches,
             detail=_shorten_text(result.detail),
-            replay_seconds=audit.replay_seconds,
+            replay_seconds=audit.seconds["replay"],
         )
 
     async def _judge_task(self, audit: Audit, inputs: ReplayInputs) -> ReplayResult:
@@ -84,14 +95,16 @@ class Replayer:
                 process: ReplayProcess | None = await early_start.enter_async_context(
                     self._start_replay(task, inputs, claims[0].worker_count)
                 )
-                rounds = [await self.cache.write_inputs(contribution, inputs) for contribution in task.contributions]
+                with audit.measure_phase("model"):
+                    rounds = [await self.cache.write_inputs(entry, inputs) for entry in task.contributions]
                 if not claims[0].is_reset:
                     prompt_seconds = _PROMPT_SECONDS + self.profile.state_size / _PROMPT_BYTES_PER_SECOND
-                    if not await self.inbox.wait_briefly(delivery, prompt_seconds):
-                        await early_start.aclose()
-                        process, audit.is_stalled = None, True
-                    if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
-                        return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
+                    with audit.measure_phase("state"):
+                        if not await self.inbox.wait_briefly(delivery, prompt_seconds):
+                            await early_start.aclose()
+                            process, audit.is_stalled = None, True
+                        if problem := await self.inbox.wait_for_state(delivery, self.profile.state_size):
+                            return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled = False
             for chain in _split_at_resets(rounds):
                 job = self.profile.create_job(chain, self.sketch_seed)
@@ -134,15 +147,13 @@ class Replayer:
         async with contextlib.AsyncExitStack() as stack:
             worker_count = 0 if job.is_control else job.rounds[0].claim.worker_count
             process = process or await stack.enter_async_context(self._start_replay(audit.task, inputs, worker_count))
-            await process.wait_until_ready(_BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.start_seconds)
+            with audit.measure_phase("start"):
+                await process.wait_until_ready(_BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.start_seconds)
             async with self.slots:
-                started_at = time.monotonic()
                 process.send_job(job)
                 timeout_seconds = _BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.round_seconds * len(job.rounds)
-                try:
+                with audit.measure_phase("replay"):
                     return await process.wait_for_result(ReplayResult, timeout_seconds)
-                finally:
-                    audit.replay_seconds += time.monotonic() - started_at
 
     def _start_replay(
         self, task: AuditTask, inputs: ReplayInputs, worker_count: int

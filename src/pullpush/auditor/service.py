@@ -155,7 +155,8 @@ class Auditor(Service):
             audit.is_stalled = True
             rounds = [contribution.header.round for contribution in task.contributions]
             level = logging.INFO if report.outcome == "match" else logging.WARNING
-            summary = f"{report.outcome} after {report.replay_seconds:.2f} s {report.detail}".strip()
+            phases = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in audit.seconds.items())
+            summary = f"{report.outcome} ({phases}) {report.detail}".strip()
             _logger.log(level, "worker %d, rounds %s: %s", task.worker, rounds, summary)
             await self._send_report(report)
         finally:
