@@ -1,6 +1,6 @@
 """Measures what audits cost a worker and an auditor of ResNet-50, on one machine.
 
-Usage: python -m benchmarks.audit_cost DIRECTORY. The steps are few and small, since none of these costs depends on them.
+Usage: python -m benchmarks.audit_cost DIRECTORY. The steps are small, since no measured cost depends on them.
 """
 
 import functools

@@ -53,9 +53,11 @@ def test_warm_start_passes_after_its_calibration_round(tmp_path):
     assert any(record.commit.rebased_layers for record in run.records)
 
 
-def test_worker_with_another_thread_count_is_refused(tmp_path):
+def test_worker_that_differs_from_the_auditor_is_refused(tmp_path):
     with start_audited_run(tmp_path, "sgd") as run:
         run.start_process("auditor-0")
         run.start_process("worker-0", OMP_NUM_THREADS="2").join()
         assert "thread count is '2', but the auditor's is '1'" in run.read_log("worker-0")
+        run.start_process("worker-1", CHECKPOINT_MOMENTUM="1").join()
+        assert "initial state of the optimizer is" in run.read_log("worker-1")
         assert run.client.get_head().round == 0

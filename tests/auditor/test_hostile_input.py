@@ -6,6 +6,7 @@ import os
 import shutil
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from harness.audited_runs import create_config
 from harness.audited_script import train
+from pullpush import load_worker_config
 from pullpush.auditor import replayer as replayer_module
 from pullpush.auditor import state_inbox
 from pullpush.auditor.fork_server import ForkServer
@@ -61,7 +63,11 @@ class RecordedRound:
         claim = {"environment_hash": compute_environment_hash(self.recording.environment), **dict(claim)}
         header = replace(contribution.header, replay=replace(contribution.header.replay, **claim), **dict(header))
         task = AuditTask(
-            audit_id=7, worker=2, host=HOST, contributions=(replace(contribution, header=header, **changes),)
+            audit_id=7,
+            worker=2,
+            host=HOST,
+            worker_count=5,
+            contributions=(replace(contribution, header=header, **changes),),
         )
         with ForkServer(script or partial(train, "sgd", {})) as fork_server:
             body = self.state.to_bytes() if body is None else body
@@ -71,7 +77,7 @@ class RecordedRound:
         inbox = StateInbox(max_state_size=2 * self.recording.state_size)
         profile = ScriptProfile.from_recording(self.recording, 0)
         replayer = Replayer(
-            self.config, fork_server, profile, cache, inbox, asyncio.Semaphore(), 1, self.directory.parent
+            self.config, fork_server, profile, cache, inbox, asyncio.Semaphore(), 1, self.directory.parent, 3
         )
         audit = asyncio.create_task(replayer.run_audit(Audit(task)))
         while not (await asyncio.wait([audit], timeout=0.02))[0]:
@@ -84,7 +90,7 @@ class RecordedRound:
 def create_call(body):
     content = asyncio.StreamReader()
     content.feed_data(body)
-    return SimpleNamespace(arguments=["7", "3"], request=SimpleNamespace(content_length=len(body), content=content))
+    return Mock(arguments=["7", "3"], request=SimpleNamespace(content_length=len(body), content=content))
 
 
 @pytest.fixture(scope="module")
@@ -154,6 +160,17 @@ def test_unusable_answer_is_a_missing_state(recorded, monkeypatch, changes, caus
 def test_forged_state_beyond_its_bounds_is_a_missing_state(recorded, name, forge, cause):
     report = recorded.audit(**recorded.forge_state(**{name: forge(recorded.state.arrays[name.replace("__", ".")])}))
     assert report.outcome == "missing_state" and cause in report.detail
+
+
+@pytest.mark.parametrize(("claimed_count", "expected_count"), [(3, 3), (4, 4), (2, 5), (6, 5)])
+def test_replay_sees_the_fleet_with_which_the_worker_started(recorded, claimed_count, expected_count):
+    """The fleet has grown from 3 workers to 5, and the auditor's cluster file has 3."""
+
+    def check_fleet_and_train(index):
+        assert load_worker_config().worker_count == int(os.environ["WORLD_SIZE"]) == expected_count
+        train("sgd", {}, index)
+
+    assert recorded.audit(claim={"worker_count": claimed_count}, script=check_fleet_and_train).outcome == "match"
 
 
 def test_state_cannot_set_an_option_of_the_optimizer(recorded):

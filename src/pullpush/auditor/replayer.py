@@ -64,6 +64,8 @@ class Replayer:
     slots: asyncio.Semaphore
     sketch_seed: int
     directory: Path
+    first_worker_count: int
+    """The size of the fleet in round 0."""
 
     async def run_audit(self, audit: Audit) -> AuditReport:
         """Returns the report. `lost` is for the faults of this auditor and of the servers."""
@@ -160,8 +162,8 @@ class Replayer:
     ) -> contextlib.AbstractAsyncContextManager[ReplayProcess]:
         """A worker that started before others were added has a smaller WORLD_SIZE. No other value is honest."""
         setup = ReplaySetup(input_directory=str(inputs.directory), manifest=self.cache.slicing.manifest)
-        fleet_size = task.worker_count or self.config.worker_count
-        worker_count = worker_count if task.worker < worker_count <= fleet_size else fleet_size
+        if not max(self.first_worker_count, task.worker + 1) <= worker_count <= task.worker_count:
+            worker_count = task.worker_count
         return start_replay(self.fork_server, self.config, setup, task.worker, worker_count)
 
 

@@ -19,7 +19,7 @@ from pullpush.errors import ConfigError
 from pullpush.logs import JsonFormatter
 from pullpush.protocol import routes
 from pullpush.protocol.audit import AuditorPoll, AuditReport
-from pullpush.protocol.records import Manifest
+from pullpush.protocol.records import Record
 from pullpush.protocol.routes import MessageRoute, Reply, Request
 from pullpush.storage.head import read_live_head
 from pullpush.storage.replica_source import ReplicaSource
@@ -103,7 +103,7 @@ class Auditor(Service):
         with tempfile.TemporaryDirectory(dir=directory) as test_directory:
             profile = await run_self_test(self._fork_server, self.config, index, Path(test_directory))
         _logger.info("the script replays; a round takes %.2f s in %s", profile.round_seconds, profile.environment)
-        replayer = self._create_replayer(profile, await self._read_manifest(), directory)
+        replayer = self._create_replayer(profile, await self._read_first_record(), directory)
         incarnation = secrets.token_hex(8)
         loop = asyncio.get_running_loop()
         while True:
@@ -130,23 +130,33 @@ class Auditor(Service):
     def _has_idle_slot(self) -> bool:
         return sum(not audit.is_stalled for audit in self._audits.values()) <= self._spec.count
 
-    async def _read_manifest(self) -> Manifest:
+    async def _read_first_record(self) -> Record:
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 self._source.head = await read_live_head(self._source, None)
-                if self._source.head and (manifest := (await self._source.read_record(0)).manifest):
-                    manifest.check_config(self.config)
-                    return manifest
+                if self._source.head:
+                    return await self._source.read_record(0)
             await asyncio.sleep(2 * RETRY_SECONDS)
 
-    def _create_replayer(self, profile: ScriptProfile, manifest: Manifest, directory: Path) -> Replayer:
-        cache = ModelCache(self._source, manifest)
+    def _create_replayer(self, profile: ScriptProfile, first_record: Record, directory: Path) -> Replayer:
+        assert first_record.manifest is not None and first_record.membership is not None
+        first_record.manifest.check_config(self.config)
+        cache = ModelCache(self._source, first_record.manifest)
         inbox = StateInbox(2 * profile.state_size + _MAX_BYTES_PER_VALUE * cache.slicing.layout.value_count)
         byte_count = inbox.max_state_size + BASE_LIMITS["received bytes"].capacity
         self.budgets.set_limits({**BASE_LIMITS, "received bytes": Limit(2 * byte_count, byte_count)})
         self.add_route(routes.STORE_STATE, lambda call: inbox.receive_state(call, self.get_host(call)))
-        slots = asyncio.Semaphore(self._spec.count)
-        return Replayer(self.config, self._fork_server, profile, cache, inbox, slots, self._sketch_seed, directory)
+        return Replayer(
+            config=self.config,
+            fork_server=self._fork_server,
+            profile=profile,
+            cache=cache,
+            inbox=inbox,
+            slots=asyncio.Semaphore(self._spec.count),
+            sketch_seed=self._sketch_seed,
+            directory=directory,
+            first_worker_count=first_record.membership.worker_count,
+        )
 
     async def _complete_audit(self, replayer: Replayer, audit: Audit) -> None:
         task = audit.task
@@ -154,23 +164,25 @@ class Auditor(Service):
             report = await replayer.run_audit(audit)
             audit.is_stalled = True
             rounds = [contribution.header.round for contribution in task.contributions]
-            level = logging.INFO if report.outcome == "match" else logging.WARNING
             phases = ", ".join(f"{name} {seconds:.2f} s" for name, seconds in audit.seconds.items())
             summary = f"{report.outcome} ({phases}) {report.detail}".strip()
-            _logger.log(level, "worker %d, rounds %s: %s", task.worker, rounds, summary)
-            await self._send_report(report)
+            if not await self._send_report(report):
+                _logger.info("worker %d, rounds %s: the leader has dropped this audit", task.worker, rounds)
+            else:
+                level = logging.INFO if report.outcome == "match" else logging.WARNING
+                _logger.log(level, "worker %d, rounds %s: %s", task.worker, rounds, summary)
+            if report.outcome == "lost":  # A lasting fault must not use up the picks at full speed.
+                audit.is_stalled = False
+                await asyncio.sleep(1)
         finally:
             del self._audits[task.audit_id]
 
-    async def _send_report(self, report: AuditReport) -> None:
+    async def _send_report(self, report: AuditReport) -> bool:
+        """Returns whether the audit was still running."""
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
-                await self._call_leader(routes.REPORT_AUDIT, report)
-                break
+                return await self._call_leader(routes.REPORT_AUDIT, report)
             await asyncio.sleep(2 * RETRY_SECONDS)
-        if report.outcome == "lost":  # A lasting fault must not use up the picks at full speed.
-            self._audits[report.audit_id].is_stalled = False
-            await asyncio.sleep(1)
 
     async def _call_leader(self, route: MessageRoute[Request, Reply], message: Request) -> Reply:
         """Tries the last leader first. A standby answers that it is unavailable."""

@@ -81,6 +81,7 @@ class StateInbox:
         """Handles STORE_STATE. A restarted worker's upload replaces its predecessor's."""
         delivery = self._deliveries.get(tuple(call.arguments))
         if delivery is None or delivery.host != host:
+            call.connection.abort()  # A reply would follow the whole body, with which a worker could fill the link.
             raise RefusedError("unknown-audit", "this auditor expects no such state from this host")
         if delivery.is_done:
             return True

@@ -5,6 +5,8 @@ import os
 from os import PathLike
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
@@ -25,7 +27,28 @@ def load_worker_config(cluster_file: str | PathLike[str] | None = None) -> Confi
     """Loads the launcher's cluster file if there is one, so that a script need not change, and else `cluster_file`."""
     if not (path := os.environ.get(CLUSTER_FILE_VARIABLE) or cluster_file):
         raise ConfigError("no cluster file: pass its path, or start the script with `pullpush run`")
-    return Config.load(path)
+    config = Config.load(path)
+    return _resize_fleet(config, get_world_size(config)) if REPLAY_DIRECTORY_VARIABLE in os.environ else config
+
+
+def get_world_size(config: Config) -> int:
+    """Returns the number of workers that the fleet had when this process started."""
+    text = os.environ.get("PULLPUSH_WORKER_COUNT", "")
+    return int(text) if text.isdecimal() else config.worker_count
+
+
+def _resize_fleet(config: Config, worker_count: int) -> Config:
+    """A replay must see the fleet as the worker did, although workers were added between the two files."""
+    if worker_count == config.worker_count:
+        return config
+    entries = [
+        replace(group, count=1, shard_sizes=group.shard_sizes and group.shard_sizes[offset : offset + 1])
+        for group in config.document.workers
+        for offset in range(group.count)
+    ]
+    workers = tuple(entries[min(index, len(entries) - 1)] for index in range(worker_count))
+    run = replace(config.run, quorum=None, revoked_workers=None)
+    return Config(replace(config.document, run=run, workers=workers, spares=(), revoked=()), config.path)
 
 
 def resolve_worker_index(config: Config, index: int | None) -> int:
@@ -37,8 +60,7 @@ def resolve_worker_index(config: Config, index: int | None) -> int:
     if not text:
         raise ConfigError(f"no worker index: pass `index`, set {WORKER_INDEX_VARIABLE}, or use `pullpush workers`")
     # A spare's bundle can predate the worker that it takes over.
-    count_text = os.environ.get("PULLPUSH_WORKER_COUNT", "") if assigned and HOST_VARIABLE in os.environ else ""
-    worker_count = max(config.worker_count, int(count_text) if count_text.isdecimal() else 0)
+    worker_count = max(config.worker_count, get_world_size(config) if assigned and HOST_VARIABLE in os.environ else 0)
     if not text.isdecimal() or int(text) >= worker_count:
         raise ConfigError(f"{config.path}: worker indices are 0 to {worker_count - 1}, not {text}")
     return int(text)

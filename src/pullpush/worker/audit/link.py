@@ -66,7 +66,8 @@ class AuditLink:
         if closest := min(differences, key=len, default=None):
             raise ConfigError(
                 f"no auditor can repeat the rounds of worker {connection.index} bit for bit: {'; '.join(closest)}. "
-                "Give the workers and their auditors the same machine type, packages and OMP_NUM_THREADS"
+                "Give the workers and their auditors the same machine type, packages and OMP_NUM_THREADS, and load no "
+                "checkpoint into the optimizer"
             )
 
     def start_saving(self, state: CarriedState, round_number: int, previous_nonce: str) -> Future[str]:

@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from pullpush.protocol.audit import ReplayClaim, compute_environment_hash
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.bounds import find_bound_violation
+from pullpush.worker.environment import get_world_size
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound
@@ -27,7 +28,7 @@ class AuditedDriver(RoundDriver):
 
     def begin_round(self) -> None:
         local_round = self._local_round
-        environment = local_round.describe_environment()
+        environment = self._describe_environment()
         if (environment_hash := compute_environment_hash(environment)) != self._environment_hash:
             self._link.check_environment(environment)
             self._environment_hash = environment_hash
@@ -54,7 +55,7 @@ class AuditedDriver(RoundDriver):
             rate_sums=self._array_worker.arrays.order_rate_sums(work.learning_rate_sums).tobytes(),
             environment_hash=self._environment_hash,
             gain_factor=self._local_round.round.gain_factor,
-            worker_count=self._array_worker.config.worker_count,
+            worker_count=get_world_size(self._array_worker.config),
         )
         self._contribute(work, claim)
 

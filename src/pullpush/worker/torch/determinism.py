@@ -1,16 +1,19 @@
 """Makes a round's bits a function of its inputs and of the environment that `describe_environment` returns."""
 
+import contextlib
+import functools
+import importlib.metadata
 import os
 import platform
 
-import numba
-import numpy as np
 import torch
 from numba.core.registry import cpu_target
 from torch import nn
 
 from pullpush.files import compute_hash
 from pullpush.protocol.audit import ReplayEnvironment
+
+_PACKAGES = "pullpush", "numba", "numpy", "pillow", "timm", "torchvision", "transformers"
 
 
 def enable_determinism() -> None:
@@ -35,6 +38,15 @@ def describe_environment(model: nn.Module) -> ReplayEnvironment:
         "Python": ".".join(platform.python_version_tuple()[:2]),
         "libc": " ".join(platform.libc_ver()),
         "torch": str(torch.__version__),
-        "numpy": np.__version__,
-        "numba": numba.__version__,
+        **_read_versions(),
     }
+
+
+@functools.cache
+def _read_versions() -> dict[str, str]:
+    """Reads what is installed, because a replay can import fewer modules than a worker."""
+    versions = {}
+    for name in _PACKAGES:
+        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
+            versions[name] = importlib.metadata.version(name)
+    return versions

@@ -1,5 +1,6 @@
 """The state of a complete reset, which a worker and an auditor each build alone."""
 
+import functools
 import gc
 from collections.abc import Mapping
 
@@ -37,6 +38,13 @@ class InitialState:
             }
             self._state = CarriedState(copies)
         return self._state
+
+    @functools.cached_property
+    def digest(self) -> str:
+        """It differs in a process that has loaded a checkpoint of the optimizer or the scaler."""
+        arrays = self.save().arrays
+        parts = {name: array for name, array in arrays.items() if name.startswith(("optimizer.", "divergence."))}
+        return CarriedState(parts).compute_hash()[:8]
 
     def restore(self, description: str | None = None) -> str:
         """Returns a description of the units, which a process cannot unlearn. Raises ValueError if one does not fit."""

@@ -132,7 +132,8 @@ class LocalRound:
 
     def describe_environment(self) -> ReplayEnvironment:
         """Returns what a replay must have in common with this worker."""
-        return describe_environment(self._transfer.model) | {"rank count": str(self._ranks.count)}
+        own = {"rank count": str(self._ranks.count), "initial state of the optimizer": self._initial_state.digest}
+        return describe_environment(self._transfer.model) | own
 
     def begin(self, current: Round | None) -> None:
         """Prepares round `current` from the committed model and the carried state.

@@ -87,7 +87,7 @@ class RecordingDriver(OfflineDriver):
                 Recording(
                     manifest=worker.arrays.slicing.manifest,
                     rounds=tuple(self._rounds),
-                    environment=self._local_round.describe_environment(),
+                    environment=self._describe_environment(),
                     group_keys=self._group_keys,
                     state_size=worker.inputs.state_path.stat().st_size,
                     round_seconds=self._round_seconds,

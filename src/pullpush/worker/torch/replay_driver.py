@@ -68,7 +68,7 @@ class ReplayDriver(OfflineDriver):
         if is_first := not local_round.has_begun:
             self._job = wait_for_job(worker.directory)
             self._pending = list(self._job.rounds)
-            if differences := describe_difference(local_round.describe_environment(), self._job.environment):
+            if differences := describe_difference(self._describe_environment(), self._job.environment):
                 raise ConfigError(f"the replay's environment is not that of the self-test: {'; '.join(differences)}")
         replayed = self._pending[0]
         worker.inputs.read_model(replayed.parent, worker.arrays.committed)
