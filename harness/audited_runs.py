@@ -62,8 +62,8 @@ class AuditedRun:
         path = self.config.path.parent / f"{name}.log"
         return path.read_text() if path.exists() else ""
 
-    def start_process(self, name, **variables):
-        function, own_variables = self._starts[name]
+    def start_process(self, name, function=None, **variables):
+        function, own_variables = function or self._starts[name][0], self._starts[name][1]
         variables = own_variables | {"OMP_NUM_THREADS": "1"} | variables
         arguments = function, variables, self.config.path.parent / f"{name}.log"
         self.processes[name] = process = self._context.Process(target=_run_function, args=arguments)

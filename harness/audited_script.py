@@ -73,8 +73,6 @@ def disturb_step(worker, behavior):
 def train(scenario, behavior, index):
     model = create_model()
     optimizer, scheduler = create_optimizer(scenario, model)
-    if "CHECKPOINT_MOMENTUM" in os.environ:
-        optimizer.state[model[0].weight]["momentum_buffer"] = torch.ones_like(model[0].weight)
     scaler = torch.amp.GradScaler("cpu", growth_interval=3, enabled=scenario == "adam")
     accumulation_count = 3 if scenario == "adam" else 1
 

@@ -7,9 +7,17 @@ import torch
 
 from harness import audited_script
 from harness.audited_runs import start_audited_run
+from pullpush import Worker
 
 FAULTS = {"step_seconds": 0.004, "pause_rate": 0.02, "pause_seconds": 0.5, "divergence_rate": 0.005}
 DEADLINE = {"worker_count": 3, "quorum": 2, "min_local_steps": 2, "deadline_seconds": 0.15}
+
+
+def train_from_checkpoint():
+    model = audited_script.create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+    optimizer.state[model[0].weight]["momentum_buffer"] = torch.ones_like(model[0].weight)
+    next(Worker(model, optimizer).iterate([None]))
 
 
 def check_honest_run(run, audit_count):
@@ -58,6 +66,6 @@ def test_worker_that_differs_from_the_auditor_is_refused(tmp_path):
         run.start_process("auditor-0")
         run.start_process("worker-0", OMP_NUM_THREADS="2").join()
         assert "thread count is '2', but the auditor's is '1'" in run.read_log("worker-0")
-        run.start_process("worker-1", CHECKPOINT_MOMENTUM="1").join()
+        run.start_process("worker-1", train_from_checkpoint).join()
         assert "initial state of the optimizer is" in run.read_log("worker-1")
         assert run.client.get_head().round == 0

@@ -15,8 +15,8 @@ MAX_DEVIATION_SPREADS = 30.0
 """Beyond about this deviation, a worker counts as diverged in any run."""
 MAX_RESIDUAL_SPREADS = 4.0
 """About the 4-bit rounding error of an update of 30 spreads."""
-AUDITOR_TOLERANCE = 1.01
-"""The worker's and the auditor's norms are not computed with the same threads."""
+_AUDITOR_TOLERANCE = 1.01
+"""The worker's and the auditor's norms are not summed in the same order."""
 
 
 def _measure_norm(vector: Array) -> float:
@@ -24,15 +24,14 @@ def _measure_norm(vector: Array) -> float:
         return math.sqrt(np.vdot(vector, vector))
 
 
-def find_bound_violation(
-    state: CarriedState, settings: ResolvedSettings, spread: float, tolerance: float = 1.0
-) -> str | None:
+def find_bound_violation(state: CarriedState, settings: ResolvedSettings, spread: float, *, is_own: bool) -> str | None:
     """Returns which bound `state` exceeds, or None. `spread` is the parent commit's; a spread of 0 gives no scale."""
     if "consensus.squared_deviation" not in state.arrays or spread == 0:
         return None
     claimed_distance = math.sqrt(state.arrays["consensus.squared_deviation"])
     factor = 1 - settings.pull + (settings.push * spread / claimed_distance if claimed_distance else 0)
-    offset = factor * _measure_norm(state.arrays["consensus.deviation"]) / spread
+    offset = factor * (claimed_distance if is_own else _measure_norm(state.arrays["consensus.deviation"])) / spread
+    tolerance = 1 if is_own else _AUDITOR_TOLERANCE
     residual = _measure_norm(state.arrays["consensus.residual"]) / spread
     if not offset <= tolerance * (MAX_DEVIATION_SPREADS * (1 - settings.pull) + 2 * settings.push):
         return f"its offset is {offset:.3g} spreads long"

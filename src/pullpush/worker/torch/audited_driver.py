@@ -67,7 +67,8 @@ class AuditedDriver(RoundDriver):
             if state.resets.consensus_count or state.resets.optimizer_count:  # A part of it was discarded.
                 return None
             if link.absorbed_nonce == sealed_nonce:
-                return None if find_bound_violation(state, self._array_worker.algorithm, current.spread) else state
+                violation = find_bound_violation(state, self._array_worker.algorithm, current.spread, is_own=True)
+                return None if violation else state
         elif not link.store.register_restart(sealed_nonce):
             return None
         # The last round was not sealed, or was another process's. It must leave no trace.

@@ -13,14 +13,24 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array
 
 _STRUCTURE_NAME = "structure"
+_ALIGNMENT = 16
 _CONTAINER_CLASSES = {"list": list, "tuple": tuple}
 
 
 def flatten_state(state: Any) -> dict[str, Array]:
     """Returns a copy of each tensor's bytes, and the rest as JSON. Raises ConfigError for a value of another type."""
-    arrays: dict[str, Array] = {}
-    structure = json.dumps(_encode_value(state, arrays))
-    return arrays | {_STRUCTURE_NAME: np.frombuffer(structure.encode(), np.uint8)}
+    tensors: list[Tensor] = []
+    arrays: dict[str, Array] = {
+        _STRUCTURE_NAME: np.frombuffer(json.dumps(_encode_value(state, tensors)).encode(), np.uint8)
+    }
+    # NumPy gives one large allocation huge pages, with which the copies take less than half the time.
+    offsets = np.cumsum([0, *(-(-tensor.nbytes // _ALIGNMENT) * _ALIGNMENT for tensor in tensors)]).tolist()
+    memory = np.empty(offsets[-1], np.uint8)
+    for index, (tensor, offset) in enumerate(zip(tensors, offsets, strict=False)):
+        arrays[str(index)] = content = memory[offset : offset + tensor.nbytes]
+        if tensor.nbytes:
+            torch.from_numpy(content).view(tensor.dtype).view(tensor.shape).copy_(tensor)
+    return arrays
 
 
 def unflatten_state(arrays: Mapping[str, Array]) -> Any:
@@ -28,24 +38,23 @@ def unflatten_state(arrays: Mapping[str, Array]) -> Any:
     return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), arrays)
 
 
-def _encode_value(value: Any, arrays: dict[str, Array]) -> Any:
+def _encode_value(value: Any, tensors: list[Tensor]) -> Any:
     if value is None or isinstance(value, bool | int | float | str):
         return value
     if isinstance(value, Tensor) and value.is_sparse:
-        return ["sparse", _encode_value([value._indices(), value._values(), [*value.shape]], arrays)]
+        return ["sparse", _encode_value([value._indices(), value._values(), [*value.shape]], tensors)]
     if isinstance(value, Tensor):
         # The order of the dimensions in memory decides the order in which a kernel sums.
         order = sorted(range(value.dim()), key=value.stride().__getitem__, reverse=True)
-        values = value.detach().permute(order).to("cpu", memory_format=torch.contiguous_format, copy=True)
-        name = str(len(arrays))
-        arrays[name] = values.reshape(-1).view(torch.uint8).numpy()
+        name = str(len(tensors))
+        tensors.append(values := value.detach().permute(order))
         return ["tensor", name, str(value.dtype).removeprefix("torch."), [*values.shape], order, value.device.type]
     if isinstance(value, dict):
-        return ["dict", _encode_value(list(value.items()), arrays)]
+        return ["dict", _encode_value(list(value.items()), tensors)]
     if isinstance(value, deque):
-        return ["deque", _encode_value(list(value), arrays), value.maxlen]
+        return ["deque", _encode_value(list(value), tensors), value.maxlen]
     if type(value) in _CONTAINER_CLASSES.values():
-        return [type(value).__name__, *(_encode_value(member, arrays) for member in value)]
+        return [type(value).__name__, *(_encode_value(member, tensors) for member in value)]
     raise ConfigError(f"the optimizer's state holds a value of type {type(value).__name__}, which needs a pickle")
 
 

@@ -14,7 +14,7 @@ from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.records import Commit
-from pullpush.worker.audit.bounds import AUDITOR_TOLERANCE, find_bound_violation
+from pullpush.worker.audit.bounds import find_bound_violation
 from pullpush.worker.audit.link import describe_difference
 from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayJob, ReplayResult, wait_for_job, write_message
@@ -128,7 +128,7 @@ class ReplayDriver(OfflineDriver):
                 self._local_round.import_state(state)
                 if keys := set(self._local_round.list_group_keys()).difference(self._job.group_keys):
                     return f"the state sets the optimizer's option {min(keys)!r}, which no step changes"
-                return find_bound_violation(state, worker.algorithm, current.spread, AUDITOR_TOLERANCE)
+                return find_bound_violation(state, worker.algorithm, current.spread, is_own=False)
         except ValueError as error:
             return str(error)
         return None
