@@ -136,6 +136,7 @@ def main(
     aggregator_count: int = 4,
     unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the shard cap applies."),
     rule: str = "spectral",
+    download_bits: int = typer.Option(8, help="8 or 3. At 3, the weights in an aggregate are not checked."),
     default_settings: bool = typer.Option(False, help="The default outer step and drift gain, not a large run's."),
     local_steps: int = typer.Option(10, help="The default settings have an outer momentum from 21 on."),
     output_directory: Path = Path("runs/faults"),
@@ -145,7 +146,11 @@ def main(
         plan = plan_faults(seed, kind, overlap_probability, faults_per_seed, rule)
         directory = output_directory.absolute() / f"seed-{seed}"
         options = {"replica_count": replica_count, "aggregator_count": aggregator_count, "rule": rule}
-        options |= {"use_default_settings": default_settings, "local_steps": local_steps}
+        options |= {
+            "use_default_settings": default_settings,
+            "local_steps": local_steps,
+            "download_bits": download_bits,
+        }
         sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()
         return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **options)
     set_benchmark_environment()

@@ -33,4 +33,26 @@ ordinary damage. In ascending order, a crash would leave a head whose snapshot n
 
 A round that no replica has, with all of them answering, blocks no change. Otherwise one loss would freeze the membership for good.
 
+## Results
+
+Measured on one machine, once each: three server hosts on links of 100 Mbit/s, and 200 rounds of 2 million parameters.
+
+| Case | Revision 7509ec3 | From a snapshot |
+|---|---|---|
+| A second host is replaced while the first replacement catches up: the longest round | 56.6 s, 15.8 times a normal one | 5.9 s, 1.6 times |
+| One host returns empty: until it has every round, and the throughput meanwhile | 58 s, 0.70 | 73 s, 0.78 |
+
+The copy is longer because it also downloads the snapshots. It is not paced: the earlier prototype idled half of the time, but the history has a copy fewer for as long as this takes.
+
+`python -m benchmarks.catch_up`, three times each on loopback, on four cores that a fault test shared. The times include the start of the process, and the head is 15 rounds past its snapshot, which is the worst case.
+
+| Run | Votes after, s | Has every round after, s |
+|---|---|---|
+| 1,903 rounds with records of 256 contributions, 1,000 parameters | 6.8, 6.6, 7.2 | 12.8, 13.9, 14.4 |
+| 47 rounds of 25 million parameters at 8 bits | 5.5, 5.4, 5.5 | 8.5, 8.4, 8.6 |
+
+A whole night has both costs, and at 1 Gbit/s the snapshot and 15 aggregates take 4.7 s at 8 bits, or 2.8 s at 3 (computed). So the worst case at the end of a night can exceed 10 s; it was not measured.
+
+**Wrong guess.** "One round at a time is gentle and fast enough." On overloaded cores a small round took 2 s, for its dozen thread hops and round trips, and a fault test timed out. Small rounds are now copied up to 4 MiB at a time.
+
 **Limit.** A second failure used to pause the run with the history on one disk. Now the run goes on, with the history on the same one disk. A third failure before the copy ends loses the early rounds in both designs, but the head survives in this one.

@@ -284,7 +284,9 @@ def check_drift_gain(evidence):
     counts = {stored.membership.worker_count for stored in evidence.stored.values()}
     for event in evidence.events[Answered]:
         stored = evidence.stored.get(event.round)
-        if event.correction_step is None or stored is None or event.worker >= stored.membership.worker_count:
+        if event.correction_step is None or not (stored and stored.average):
+            continue
+        if event.worker >= stored.membership.worker_count:
             continue
         # The aggregate holds `weight` times the worker's mark, so u - d is (weight - 1) d there.
         weight = stored.average.weight_ranges.get(event.worker, [0])[0]

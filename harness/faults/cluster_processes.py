@@ -92,6 +92,7 @@ class ClusterProcesses:
         is_uniform=False,
         use_etcd=True,
         rule="spectral",
+        download_bits=8,
         use_default_settings=False,
         edit_document=lambda document: document,
         **run_settings,
@@ -103,7 +104,7 @@ class ClusterProcesses:
         algorithm = AlgorithmSettings() if use_default_settings else CLUSTER_SETTINGS
         document = ClusterFile(
             run=RunSettings(**{"rounds": 100_000, "local_steps": 10} | run_settings),
-            algorithm=replace(algorithm, rule=rule, download_bits=8),  # 3 bits would not keep the marks.
+            algorithm=replace(algorithm, rule=rule, download_bits=download_bits),
             servers=_plan_servers(hosts, self._ports, use_etcd, aggregator_count, replica_count),
             workers=_plan_workers(workers_per_site, shard_sizes),
         )

@@ -34,7 +34,7 @@ class StoredRound(Struct, kw_only=True):
     samples: list[tuple[float, ...]] = []
     """Under a coordinate-wise rule, which leaves no `marks`."""
     average: Average | None = None
-    """None for a model that really trains, whose updates the rule may clip."""
+    """None for a model that really trains, whose updates the rule may clip, and for an aggregate of 3 bits."""
     replayed_hash: str | None = None
     """None if an earlier round on this disk is missing or damaged."""
     probe: list[float] | None = None
@@ -119,10 +119,11 @@ def _get_views(data, specs, alignment):
 
 
 class _Replay:
-    """The state of a model with 8-bit aggregates, float32 parameters, and no tied tensors."""
+    """The state of a model with aggregates of 3 or 8 bits, float32 parameters, and no tied tensors."""
 
     def __init__(self, manifest):
-        assert manifest["download_bits"] == 8
+        self.bits = manifest["download_bits"]
+        assert self.bits in (3, 8)
         self.parameter_specs = [spec for spec in manifest["tensors"] if "kind" not in spec]
         specs = sorted(manifest["tensors"], key=lambda spec: spec["dtype"])
         self.buffer_specs = [spec for spec in specs if spec.get("kind") == "buffer"]
@@ -155,15 +156,19 @@ class _Replay:
 
     def decode_aggregate(self, data, expected_hashes):
         """Sets `update` and `update_buffers`. Returns whether `data` matches the record's hashes."""
-        sizes = [(rows.stop - rows.start) * (4 + marks.BLOCK_SIZE) for rows in self.slices]
+        sizes = [(rows.stop - rows.start) * (4 + marks.BLOCK_SIZE * self.bits // 8) for rows in self.slices]
         offsets = [0, *itertools.accumulate(sizes), len(data)]
         parts = [memoryview(data)[first:end] for first, end in itertools.pairwise(offsets)]
         if [blake3.blake3(part).hexdigest() for part in parts] != expected_hashes:
             return False
         for rows, part in zip(self.slices, parts, strict=False):
             scales = np.frombuffer(part, "<f4", rows.stop - rows.start)
-            codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(-1, marks.BLOCK_SIZE)
-            np.multiply(codes.astype(np.float32) - np.float32(128), scales[:, None], out=self.update[rows])
+            codes = np.frombuffer(part, np.uint8, offset=scales.nbytes).reshape(len(scales), -1)
+            if self.bits == 3:
+                words = sum(codes[:, 32 * index :][:, :32].astype(np.uint32) << 8 * index for index in range(3))
+                codes = np.hstack([words >> 3 * index & 7 for index in range(8)])
+            values = codes.astype(np.float32) - np.float32(2 ** (self.bits - 1))
+            np.multiply(values, scales[:, None], out=self.update[rows])
         self.update_buffers = bytes(parts[-1])
         return True
 
@@ -234,7 +239,7 @@ def summarize_disk(directory, worker_count):
             if not (aggregate.exists() and replay.decode_aggregate(aggregate.read_bytes(), commit["aggregate_hashes"])):
                 summary.damaged_files.append(aggregate.name)
                 continue
-            _decode_update(stored, replay.get_aggregate(), worker_count)
+            _decode_update(stored, replay.get_aggregate(), worker_count, is_precise=replay.bits == 8)
         else:
             replay.load_initial_snapshot(path.with_name(f"{prefix}.snapshot"))
         if number == replayed_round + 1:
@@ -249,11 +254,11 @@ def summarize_disk(directory, worker_count):
     return summary
 
 
-def _decode_update(stored, update, worker_count):
+def _decode_update(stored, update, worker_count, *, is_precise):
     if worker_count:
-        stored.marks, stored.traces = marks.decode_marks(update, worker_count, stored.round)
+        stored.marks, stored.traces = marks.decode_marks(update, worker_count, stored.round, is_precise=is_precise)
         stored.samples = marks.decode_samples(update)
-        if marks.EMBEDDED_NAME not in update:
+        if is_precise and marks.EMBEDDED_NAME not in update:
             stored.average = marks.measure_average(update, worker_count, stored.round, stored.marks)
 
 

@@ -96,8 +96,11 @@ def get_probe(tensors):
     return [float(tensors["round_count"][0]), *values]
 
 
-def decode_marks(aggregate, worker_count, round_number):
-    """Returns the distinct marks found in each worker's blocks, and the (round, worker) of each older nonzero block."""
+def decode_marks(aggregate, worker_count, round_number, *, is_precise=True):
+    """Returns the distinct marks found in each worker's blocks, and the (round, worker) of each older nonzero block.
+
+    Without `is_precise`, the aggregate has kept only the marks' signs.
+    """
     scales = _get_scales(aggregate)
     blocks = np.stack([aggregate[name][: PHASE_COUNT * worker_count] / scale for name, scale in scales.items()])
     blocks = blocks.reshape(len(scales), PHASE_COUNT, worker_count, BLOCK_SIZE)
@@ -106,7 +109,7 @@ def decode_marks(aggregate, worker_count, round_number):
     codes = (current > 0).reshape(len(scales), worker_count, -1, 32) @ (1 << np.arange(32))
     # A sum of two different updates has magnitudes out of proportion, even where the signs are those of one.
     ratios = np.abs(current) / _MAGNITUDES
-    is_clean = (codes == codes[..., :1]).all(axis=-1) & (ratios.min(axis=-1) > 0.6 * ratios.max(axis=-1))
+    is_clean = (codes == codes[..., :1]).all(axis=-1) & (ratios.min(axis=-1) > 0.6 * is_precise * ratios.max(axis=-1))
     codes = np.where(is_present[:, round_number % PHASE_COUNT], np.where(is_clean, codes[..., 0], GARBLED), ABSENT)
     marks = {worker: sorted(set(column)) for worker, column in enumerate(codes.T.tolist()) if any(column)}
     traces = [

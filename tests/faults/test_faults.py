@@ -60,6 +60,7 @@ CONFIGURATIONS = {
     "median": {"rule": "median"},
     "trimmed mean": {"rule": "trimmed_mean"},
     "default settings": {"use_default_settings": True, "local_steps": 100},
+    "3 bits": {"download_bits": 3},
     "five replicas": {"replica_count": 5, "aggregator_count": 8},
 }
 
