@@ -120,3 +120,10 @@ def test_what_would_differ_between_workers_is_refused_before_a_step(tmp_path):
             with pytest.raises(ConfigError, match=message):
                 fit(module := Classifier(), tmp_path, cluster.config.path, *extra_callbacks, **options)
             assert not module.batches
+
+
+def test_weight_averaging_ends_with_the_final_model_on_a_worker_that_starts_after_the_run(tmp_path):
+    with start_cluster(tmp_path / "run", Classifier(), rounds=3, local_steps=2) as cluster:
+        for module in Classifier(), Classifier():
+            fit(module, tmp_path, cluster.config.path, callbacks.WeightAveraging())
+        assert torch.equal(module.network[0].weight, read_state_dict(cluster)["network.0.weight"])

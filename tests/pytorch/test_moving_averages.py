@@ -46,6 +46,9 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
         manual, early, snapshot = (copy.deepcopy(model) for _ in range(3))
         teacher = AveragedModel(model).module  # As from an earlier experiment in this process.
         child, tensors = copy.deepcopy(model[1]), [parameter.detach().clone() for parameter in model.parameters()]
+        shadows = [tensor.clone() for tensor in tensors]
+        by_name = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+        late = None
         teacher_weight = teacher[1].weight.clone()
         with Worker(model, optimizer, cluster.config.path, index=index, moving_averages=[(tensors, model)]) as worker:
             for _ in worker.iterate([None]):
@@ -54,17 +57,21 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
                 wrapped.update_parameters(model)
                 for average, source in (manual.parameters(), model), (child.parameters(), model[1]), (tensors, model):
                     interpolate(average, source.parameters())
+                late = late or copy.deepcopy(model)
+                for average in shadows, by_name.values(), late.parameters():
+                    interpolate(average, model.parameters())
                 snapshot.load_state_dict(model.state_dict())
                 local_weight = model[1].weight.clone()
         assert torch.equal(teacher[1].weight, teacher_weight) and torch.equal(snapshot[1].weight, local_weight)
-        return [tensors[2]], [wrapped.module[1].weight, manual[1].weight, child.weight], early[1].weight
+        found = [wrapped.module[1].weight, manual[1].weight, child.weight, shadows[2], by_name["1.weight"]]
+        return [tensors[2]], found, [late[1].weight], early[1].weight
 
     run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
     with start_cluster(tmp_path, create_model(), **run) as cluster:
-        for known, found, early in run_workers(train_worker, 2):
+        for known, found, late, early in run_workers(train_worker, 2):
             # Its first update has no effect, since it then equals the model, and so cannot be measured.
             torch.testing.assert_close(early, found[0], atol=2e-3, rtol=0)
-            for first_round, weights in enumerate([known, found]):  # A found average starts at its first commit.
+            for first_round, weights in enumerate([known, found, late]):  # A found average starts at its first commit.
                 for weight in weights:
                     expected = compute_expected_average(cluster, "1.weight", first_round)
                     torch.testing.assert_close(weight.detach(), expected, atol=1e-4, rtol=0)
@@ -108,7 +115,7 @@ def test_frozen_average_inside_the_model_is_synchronized_if_declared():
     nn.init.zeros_(model.average.weight)
     with pytest.raises(ConfigError, match=r"moving_averages=\{module: source\}"):
         train()
-    with pytest.raises(ConfigError, match="does not have the names and shapes"):
+    with pytest.raises(ConfigError, match="does not have the shapes"):
         train(moving_averages={nn.Linear(8, 4): model.online})
     with pytest.raises(ConfigError, match="is not a part of the model"):
         train(moving_averages={model.average: nn.Linear(8, 8)})

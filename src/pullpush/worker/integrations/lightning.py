@@ -4,7 +4,7 @@ import contextlib
 import math
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from os import PathLike
 from typing import TYPE_CHECKING, Any
 
@@ -82,6 +82,11 @@ class LightningCallback(Callback):
         if not self._epoch_count:
             return
         options: Any = {"epochs": self._epoch_count} | _get_scheduler_options(trainer, pl_module) | self._options
+        declared = options.get("moving_averages", ())
+        options["moving_averages"] = list(declared.items() if isinstance(declared, Mapping) else declared)
+        for callback in trainer.callbacks:  # type: ignore[attr-defined]
+            if isinstance(callback, callbacks.WeightAveraging):  # It replaces the module's weights after the run.
+                options["moving_averages"].append((callback._average_model, pl_module))
         self.worker = worker = Worker(pl_module, trainer.optimizers, self._cluster_file, **options)
         self._patches.callback(worker.close)
         fit_loop = trainer.fit_loop

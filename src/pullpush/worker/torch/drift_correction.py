@@ -18,7 +18,8 @@ class _Group:
     options: dict[str, Any]
     names: list[str]
     parameters: list[Tensor]
-    corrections: list[Tensor]
+    corrections: tuple[Tensor, ...]
+    """Not a list, which the search for moving averages would take for a copy of the parameters."""
     learning_rate_sum: float = 0.0
 
 
@@ -46,7 +47,7 @@ class DriftCorrection:
         trained = [parameter for parameter in list_optimizer_parameters(optimizer) if id(parameter) in specs]
         owners = {_get_memory_range(parameter): specs[id(parameter)].name for parameter in trained}
         for options in optimizer.param_groups[len(self._groups) :]:
-            group = _Group(options, names=[], parameters=[], corrections=[])
+            group = _Group(options, names=[], parameters=[], corrections=())
             for parameter in options["params"]:
                 if spec := specs.pop(id(parameter), None):
                     correction = convert_to_tensor(arrays.layout.get_view(spec, arrays.correction))
@@ -56,7 +57,7 @@ class DriftCorrection:
                     if owners[_get_memory_range(parameter)] != spec.name:
                         continue
                     group.parameters.append(parameter)  # not detached: a step may replace its `data`
-                    group.corrections.append(correction)
+                    group.corrections += (correction,)
             self._groups.append(group)
 
     def apply_step(self) -> None:

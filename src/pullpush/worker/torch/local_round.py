@@ -145,7 +145,7 @@ class LocalRound:
             self._transfer.model.zero_grad()  # A round that ended without a step has left its gradients.
         self._ranks.share_state(self._batch_norm)
         is_first_round = not self.has_begun
-        self._transfer.begin_round(current, finds_averages=is_first_round)
+        self._transfer.begin_round(current)
         self._steps.phase = "training" if current else "ended"
         self.round = current
         self.batch_count = self._stepped_batch_count = 0
@@ -179,7 +179,6 @@ class LocalRound:
             self._is_paused = False
             self._schedule.ignore_calls(False)
             self._load_start()
-            self._transfer.averages.find_copies()
             self._transfer.averages.begin_round()
         if self._has_unreviewed_batch and self._review_batch(self.round, is_round_over):
             self._has_unreviewed_batch = False

@@ -29,11 +29,10 @@ class ModelTransfer:
         self._unfreezing = unfreezing
         self.ranks.broadcast_arrays(arrays.committed.constants)
 
-    def begin_round(self, current: Round | None, *, finds_averages: bool) -> None:
+    def begin_round(self, current: Round | None) -> None:
         """Sets the flat arrays to the start of round `current`, or to the committed model after the run."""
         arrays = self.arrays
-        if finds_averages:
-            self.averages.find_copies()
+        self.averages.find_copies()
         if any(self.ranks.gather_objects(self.averages.has_averages)):  # A script may keep one on rank 0 alone.
             self.load_commit()
             self.averages.follow_commit()

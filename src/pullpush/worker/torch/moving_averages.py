@@ -1,7 +1,10 @@
 """Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md."""
 
+import gc
 import itertools
-from collections.abc import Iterable
+import time
+from collections import OrderedDict
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import torch
@@ -10,13 +13,19 @@ from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
 
 from pullpush.errors import ConfigError
+from pullpush.protocol.layout import remove_compile_prefixes
 from pullpush.worker.torch.instances import find_instances
 from pullpush.worker.torch.tensors import get_tensors
 
 Average = nn.Module | Iterable[Tensor]
 """A copy of a module, or of its parameters."""
 
+_SEARCH_TIME_FRACTION = 0.002
+_MAX_PROBE_COUNT = 64
+"""The search takes longer with each, and a dataset's samples can have the shape of a small model's parameter."""
 _SAMPLE_SIZE = 48
+_MIN_FOUND_SIZE = 16
+"""Any change of a single value is an interpolation."""
 _MAX_RELATIVE_ERROR = 1e-3
 """An update of an average is an interpolation, exact but for rounding."""
 
@@ -28,7 +37,7 @@ class _Follower:
         self.pairs = pairs
         """Each tensor of the copy, and its source."""
         self.is_average = is_average
-        self._round_start: list[Tensor] | None = None
+        self._round_start: tuple[Tensor, ...] | None = None
         self._decay = 1.0
         self._has_started = False
         self._samples: list[Tensor] = []
@@ -44,7 +53,7 @@ class _Follower:
         self._samples = []
         self.record_batch()
         if self._has_started:
-            self._round_start = [average.detach().clone() for average, _ in self.pairs]
+            self._round_start = tuple(average.detach().clone() for average, _ in self.pairs)
 
     def record_batch(self) -> None:
         self._samples += map(Tensor.take, map(Tensor.detach, self._sampled_pair), self._indices)
@@ -81,12 +90,14 @@ class _Follower:
 class MovingAverages:
     """Replaces each round's updates of an average, which follow this worker's steps, by one toward the commit.
 
-    `declared` has averages and their sources. Copies of the model or of one of its children are found without that.
+    `declared` has averages and their sources. Copies of the model, its tensors or a child are found without that.
     """
 
     def __init__(self, model: nn.Module, declared: Iterable[tuple[Average, nn.Module]]) -> None:
         self._model = model
         self._followers: list[_Follower] = []
+        self._call_count = 0
+        self._next_search_at = 0.0
         model_ids = set(map(id, model.parameters()))
         wrapped = [
             tensor for part in model.modules() if isinstance(part, AveragedModel) for tensor in part.parameters()
@@ -108,24 +119,33 @@ class MovingAverages:
         return any(follower.is_average for follower in self._followers)
 
     def find_copies(self) -> None:
-        """Call between rounds. Searches the process for the script's copies, which takes about as long as `gc`."""
+        """Call between rounds. Searches the process for copies, in its first two rounds and then rarely."""
+        started_at = time.monotonic()
+        self._call_count += 1
+        if self._call_count > 2 and started_at < self._next_search_at:
+            return
         self._followers = [follower for follower in self._followers if follower.is_average]
         model, *children = (getattr(part, "_orig_mod", part) for part in (self._model, *self._model.children()))
         children = [child for child in children if any(tensor.requires_grad for tensor in child.parameters())]
-        modules: list[Any] = find_instances(Optimizer, *map(type, (model, *children)))
-        # A second network of the same architecture is no copy.
+        found: list[Any] = find_instances(Optimizer, Tensor, *map(type, (model, *children)))
+        # The model's own tensors are no copy, and neither is a second network of the same architecture.
         groups = [
-            group for part in modules if isinstance(part, Optimizer) for group in vars(part).get("param_groups", [])
+            group for part in found if isinstance(part, Optimizer) for group in vars(part).get("param_groups", [])
         ]
-        trained_ids = {id(tensor) for group in groups for tensor in group["params"] if tensor.requires_grad}
-        # Among children of equal shapes, only the script's updates show which one is a copy's source.
-        for sources in [model], children:
-            known_ids = trained_ids | set(map(id, model.parameters()))
-            known_ids |= {id(tensor) for follower in self._followers for tensor, _ in follower.pairs}
-            for source, copy in itertools.product(sources, modules):
-                if type(copy) is type(source) and set(map(id, copy.parameters())) - known_ids:
-                    pairs = _pair_tensors(copy, source)
-                    self._followers += [_Follower(pairs, is_average=False)] if pairs else []
+        trained = [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
+        trained += get_tensors(model).values()
+        modules = [part for part in found if isinstance(part, nn.Module)]
+        containers = _find_containers([part for part in found if type(part) in (Tensor, nn.Parameter)], model)
+        for sources, copies in ([model], modules), (children, modules), ([model], containers):
+            known = [*trained, *(tensor for follower in self._followers for tensor, _ in follower.pairs)]
+            addresses = {tensor.data_ptr() for tensor in known}
+            # Among children of equal shapes, only the script's updates show which one is a copy's source.
+            for source, copy in itertools.product(sources, copies):
+                if type(copy) is type(source) or not isinstance(copy, nn.Module):
+                    pairs = [pair for pair in _pair_tensors(copy, source) if pair[0].data_ptr() not in addresses]
+                    if any(tensor.requires_grad and tensor.numel() >= _MIN_FOUND_SIZE for _, tensor in pairs):
+                        self._followers.append(_Follower(pairs, is_average=False))
+        self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
 
     def begin_round(self) -> None:
         """Call when the model holds the round's start."""
@@ -149,32 +169,37 @@ class MovingAverages:
                 follower.follow_commit()
 
 
-def _pair_tensors(copy: nn.Module, source: nn.Module) -> list[tuple[Tensor, Tensor]]:
-    """Returns nothing unless the names and shapes are equal. Shared tensors are left out."""
-    copies, sources = get_tensors(copy), get_tensors(source)
-    if list(copies) != list(sources) or any(
-        not isinstance(tensor, Tensor)
-        or nn.parameter.is_lazy(tensor)
-        or tensor.is_meta
-        or tensor.shape != sources[name].shape
-        for name, tensor in copies.items()
-    ):
-        return []
-    pairs = {id(tensor): (tensor, sources[name]) for name, tensor in copies.items() if tensor is not sources[name]}
-    return list(pairs.values())
+def _find_containers(tensors: list[Tensor], model: nn.Module) -> list[Any]:
+    """Returns the lists and dicts that hold a tensor with the shape of the model's largest trainable parameter."""
+    shape = max(model.parameters(), key=lambda parameter: (parameter.requires_grad, parameter.numel())).shape
+    probes = [tensor for tensor in tensors if not tensor.is_nested and tensor.shape == shape][:_MAX_PROBE_COUNT]
+    return [referrer for referrer in gc.get_referrers(*probes) if type(referrer) in (list, dict, OrderedDict)]
+
+
+def _pair_tensors(copy: Any, source: nn.Module) -> list[tuple[Tensor, Tensor]]:
+    """Returns nothing unless `copy` has the shapes of the state dict, the parameters or the trainable parameters."""
+    parameters = {remove_compile_prefixes(name): parameter for name, parameter in source.named_parameters()}
+    trainable = {name: parameter for name, parameter in parameters.items() if parameter.requires_grad}
+    copy = get_tensors(copy) if isinstance(copy, nn.Module) else copy
+    copies = list(copy.values() if isinstance(copy, Mapping) else copy)
+    for sources in get_tensors(source), parameters, trainable:
+        if len(copies) == len(sources) and all(map(_has_same_shape, copies, sources.values())):
+            pairs = zip(copies, sources.values(), strict=True)
+            return list({id(pair[0]): pair for pair in pairs if pair[0] is not pair[1]}.values())
+    return []
+
+
+def _has_same_shape(tensor: object, source: Tensor) -> bool:
+    if not isinstance(tensor, Tensor) or type(tensor) not in (Tensor, nn.Parameter):
+        return False
+    is_dense = tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
+    return is_dense and tensor.shape == source.shape and tensor.is_floating_point() == source.is_floating_point()
 
 
 def _pair_declared_tensors(average: Average, source: nn.Module) -> list[tuple[Tensor, Tensor]]:
-    if isinstance(average, nn.Module):
-        # torch's AveragedModel and timm's ModelEmaV3 hold the copy in `module`.
-        pairs = _pair_tensors(average, source) or _pair_tensors(getattr(average, "module", average), source)
-    else:
-        tensors, parameters = list(average), list(source.parameters())
-        is_match = [tensor.shape for tensor in tensors] == [parameter.shape for parameter in parameters]
-        pairs = list(zip(tensors, parameters, strict=True)) if is_match else []
-    if not pairs:
-        raise ConfigError(
-            f"moving_averages: the {type(average).__name__} does not have the names and shapes of its source "
-            f"{type(source).__name__}"
-        )
-    return pairs
+    # torch's AveragedModel and timm's ModelEmaV3 hold the copy in `module`.
+    if pairs := _pair_tensors(getattr(average, "module", average), source):
+        return pairs
+    raise ConfigError(
+        f"moving_averages: the {type(average).__name__} does not have the shapes of its source {type(source).__name__}"
+    )
