@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import json
 import random
+import shutil
 import subprocess
 import sys
 import time
@@ -21,6 +22,8 @@ from pullpush import Client, UnavailableError
 from pullpush.inspection.audits import describe_audit_event
 
 FAULTS = ("kill-worker", "pause-worker", "kill-auditor", "pause-auditor", "kill-leader", "kill-aggregator")
+OTHER_FAULTS = ("wipe-worker",)
+"""Deletes a killed worker's stored states, which leads to suspensions."""
 _LOCAL_STEPS = 10
 
 
@@ -45,7 +48,10 @@ def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator
     with contextlib.suppress(UnavailableError, psutil.NoSuchProcess):
         name = client.get_status().leader if role == "leader" else generator.choice(names[role])
         if process := find_child(launcher, name):
-            if action == "kill":
+            if action == "wipe":
+                process.kill()
+                shutil.rmtree(config.resolve_path("data", "states", name), ignore_errors=True)
+            elif action == "kill":
                 process.kill()
             else:
                 process.suspend()
@@ -77,7 +83,7 @@ def main() -> None:
     parser.add_argument("--recipe", choices=("sgd", "adam", "scaler"), default="sgd")
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--auditors", type=int, default=2)
-    parser.add_argument("--faults", nargs="*", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--faults", nargs="*", choices=FAULTS + OTHER_FAULTS, default=FAULTS)
     parser.add_argument("--mean-gap-seconds", type=float, default=10)
     parser.add_argument("--seed", type=int, default=70)
     arguments = parser.parse_args()

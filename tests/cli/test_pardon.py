@@ -6,6 +6,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from harness.mock_audits import start_mock_fleet
 from pullpush.config import Config
+from pullpush.inspection.summary import write_run_outputs
 from tests.cli.commands import SCRIPT, run_pullpush
 
 
@@ -24,6 +25,8 @@ def test_conviction_is_visible_and_passes_to_the_next_run_unless_it_is_pardoned(
         families = text_string_to_metric_families(run_pullpush("metrics", directory).stdout)
         values = {(sample.name, *sample.labels.values()): sample.value for f in families for sample in f.samples}
         assert values["pullpush_convicted_workers",] == values["pullpush_audit_verdicts_total", "convicted"] == 2
+
+        assert write_run_outputs(fleet.client, directory, {})["convicted_workers"] == [0, 1]
 
         assert "neither convicted" in run_pullpush("pardon", directory, 1, 2, expected_code=2).stderr
         assert json.loads(run_pullpush("pardon", directory, 1, "--json").stdout) == {"pardoned": [1]}

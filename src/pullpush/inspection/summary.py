@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from pullpush.client import Client
-from pullpush.errors import ConfigError, IntegrityError
+from pullpush.errors import ConfigError, IntegrityError, UnavailableError
 from pullpush.files import write_durably
 from pullpush.inspection.promotion import Gate
 from pullpush.inspection.run_files import RunFiles
@@ -156,6 +156,9 @@ def write_run_outputs(
         if (membership := records[-1].membership) and membership.roster:
             summary["revoked_hosts"] = sorted(membership.roster.find_revoked_hosts(client.get_revocations()))
             summary["convicted_hosts"] = sorted(membership.roster.convicted_hosts)
+    if statistics.audits and not head.commit.is_final:  # The convictions that pause a run are in no record yet.
+        with contextlib.suppress(UnavailableError):
+            summary["convicted_workers"] = (client.get_status().audits or statistics.audits).convicted_workers
     for evaluation in gate.read_evaluations([head]):
         summary |= {"accuracy": evaluation.accuracy, "class_accuracies": evaluation.class_accuracies}
         summary["held_out_metrics"] = evaluation.metrics
