@@ -35,6 +35,11 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     worker_count: Annotated[int, Meta(ge=0, le=2**20)] = 0
     """The WORLD_SIZE with which the worker's process started. Workers may have been added since."""
 
+    draw_digest: Annotated[str, Meta(max_length=16)] = ""
+    """Of the global generators after each step. A replay that drew other numbers convicts nobody."""
+    batch_digest: Annotated[str, Meta(max_length=16)] = ""
+    """Of the first batch. It only explains a mismatch."""
+
 
 class StateRequest(Struct, frozen=True, kw_only=True):
     """Tells a worker to send the state from which it started `round` to an auditor, which it dials itself."""

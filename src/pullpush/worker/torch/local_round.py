@@ -20,6 +20,7 @@ from pullpush.worker.torch.determinism import describe_environment, enable_deter
 from pullpush.worker.torch.distributed import fix_summation_order
 from pullpush.worker.torch.divergence import DivergenceMonitor
 from pullpush.worker.torch.initial_state import InitialState
+from pullpush.worker.torch.input_digests import compute_batch_digest
 from pullpush.worker.torch.model_checks import check_ownership
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
@@ -60,6 +61,8 @@ class LocalRound:
         """The round in progress; None before the first and after the run."""
         self.batch_count = 0
         """The batches of this round, with which a replay ends it at the same point."""
+        self.batch_digest = ""
+        """Of the round's first batch, in an audited run."""
         self._transfer = transfer
         self._ranks = transfer.ranks
         self._arrays = arrays = transfer.arrays
@@ -187,6 +190,8 @@ class LocalRound:
     def take_batch(self) -> Any:
         """Call after `needs_batch`, once or for each batch of a step."""
         batch = self._data.get_next_batch(self.step_count)
+        if self._data.is_audited and self.batch_count == 0:
+            self.batch_digest = compute_batch_digest(batch)
         self.batch_count += 1
         self._has_unreviewed_batch = True
         return batch
