@@ -10,11 +10,14 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
+from torch.utils.data import DataLoader
 
 from harness.audited_runs import create_config
-from harness.audited_script import train
-from pullpush import load_worker_config
+from harness.audited_script import AugmentedImages, create_model, train
+from pullpush import Worker, load_worker_config
+from pullpush.algorithm.sketch import Projection
 from pullpush.auditor import replayer as replayer_module
 from pullpush.auditor import state_inbox
 from pullpush.auditor.fork_server import ForkServer
@@ -25,8 +28,11 @@ from pullpush.auditor.state_inbox import StateInbox
 from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol.audit import compute_environment_hash
 from pullpush.protocol.audit_task import AuditTask
+from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.local_round import LocalRound
+from pullpush.worker.torch.replay_driver import ReplayDriver
 
 HOST = "worker-2"
 
@@ -34,13 +40,14 @@ HOST = "worker-2"
 class RecordedRound:
     """Audits round 3 of a self-test's recording, with the real replayer and inbox."""
 
-    def __init__(self, directory):
-        self.config = create_config(directory / "run")
+    def __init__(self, directory, script=None, local_steps=8):
+        self.config = create_config(directory / "run", local_steps)
+        self.script = script or partial(train, "sgd", {})
         self.directory = directory / "inputs"
         self.directory.mkdir()
-        with ForkServer(partial(train, "sgd", {})) as fork_server:
+        with ForkServer(self.script) as fork_server:
             self.recording = asyncio.run(self._record(fork_server))
-        self.state = CarriedState.from_bytes((self.directory / "state.safetensors").read_bytes())
+        self.state = CarriedState.from_file(self.directory / "state-3.safetensors")
         self.slicing = SimpleNamespace(manifest=self.recording.manifest)
 
     async def _record(self, fork_server):
@@ -58,7 +65,7 @@ class RecordedRound:
         state = CarriedState(self.state.arrays | {name.replace("__", "."): array for name, array in arrays.items()})
         return {"body": state.to_bytes(), "claim": {"state_hash": state.compute_hash()}}
 
-    def audit(self, *, body=None, claim=(), header=(), script=None, cache=None, **changes):
+    def audit(self, *, body=None, claim=(), header=(), script=None, cache=None, is_cleared=False, **changes):
         contribution = self.recording.rounds[0].contribution
         claim = {"environment_hash": compute_environment_hash(self.recording.environment), **dict(claim)}
         header = replace(contribution.header, replay=replace(contribution.header.replay, **claim), **dict(header))
@@ -67,9 +74,10 @@ class RecordedRound:
             worker=2,
             host=HOST,
             worker_count=5,
+            needs_cleared_sketch=is_cleared,
             contributions=(replace(contribution, header=header, **changes),),
         )
-        with ForkServer(script or partial(train, "sgd", {})) as fork_server:
+        with ForkServer(script or self.script) as fork_server:
             body = self.state.to_bytes() if body is None else body
             return asyncio.run(self._run_audit(fork_server, cache or self, task, body))
 
@@ -185,7 +193,7 @@ def test_state_cannot_set_an_option_of_the_optimizer(recorded):
 
 def test_replay_that_a_state_makes_endless_is_a_missing_state(recorded, monkeypatch):
     def hang_with_state(index):
-        CarriedState.from_bytes = lambda content: os.read(os.pipe()[0], 1)
+        CarriedState.from_file = lambda path: os.read(os.pipe()[0], 1)
         train("sgd", {}, index)
 
     monkeypatch.setattr(replayer_module, "_BASE_TIMEOUT_SECONDS", 5)
@@ -216,6 +224,77 @@ def test_unreadable_model_is_lost(recorded):
     for write_inputs in (fail, damage_model):
         cache = SimpleNamespace(slicing=recorded.slicing, write_inputs=write_inputs)
         assert recorded.audit(cache=cache).outcome == "lost"
+
+
+def train_with_extra_code(run_extra_code, index):
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+    worker = Worker(model, optimizer)
+    for images, labels in worker.iterate(DataLoader(AugmentedImages(index), 16, shuffle=True)):
+        run_extra_code(model)
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(model(images), labels).backward()
+        optimizer.step()
+
+
+@torch.no_grad()
+def validate(model):
+    model.eval()
+    for images, _ in DataLoader(torch.utils.data.TensorDataset(torch.ones(4, 3, 6, 6), torch.ones(4)), 2):
+        model(images)
+    model.train()
+
+
+@pytest.mark.parametrize(
+    ("run_extra_code", "outcome", "detail"),
+    [(validate, "match", ""), (lambda model: torch.randn(3), "missing_state", "drew other random numbers")],
+)
+def test_code_that_replays_skip_never_convicts(tmp_path, run_extra_code, outcome, detail):
+    recorded = RecordedRound(tmp_path, partial(train_with_extra_code, run_extra_code))
+    report = recorded.audit(script=partial(train_with_extra_code, lambda model: None))
+    assert report.outcome == outcome and detail in report.detail
+
+
+def train_with_forged_momentum(index):
+    """The forgery precedes the recorded state, so the round replays exactly."""
+    export_state = LocalRound.export_state
+
+    def forge_and_export(local_round, current, **options):
+        if local_round.round and local_round.round.number == 2 and current.number == 3 and options:
+            for state in local_round._optimizer.state.values():
+                state["momentum_buffer"] = torch.randn_like(state["momentum_buffer"])
+        return export_state(local_round, current, **options)
+
+    LocalRound.export_state = forge_and_export
+    train("sgd", {}, index)
+
+
+@pytest.mark.parametrize(
+    ("script", "cosine_range"),
+    [
+        (partial(train, "sgd", {}), (0.5, 1)),
+        (partial(train, "adam", {}), (0.5, 1)),
+        (train_with_forged_momentum, (-0.3, 0.3)),
+    ],
+)
+def test_cleared_round_has_the_direction_of_an_honest_update_only(tmp_path, script, cosine_range):
+    recorded = RecordedRound(tmp_path, script, local_steps=40)
+    report = recorded.audit(is_cleared=True)
+    projection = Projection(1, Layout(recorded.recording.manifest.tensors).block_tensors)
+    uploaded = 2 * projection.measure(np.fromfile(recorded.directory / "aggregate-3.0", np.uint8), 32)[0]
+    cleared = np.frombuffer(report.cleared_sketch, np.float32)
+    cosine = cleared @ uploaded / np.linalg.norm(cleared) / np.linalg.norm(uploaded)
+    print(f"cosine {cosine:.2f}, relative norm {np.linalg.norm(cleared) / np.linalg.norm(uploaded):.2f}")
+    assert report.outcome == "match" and cosine_range[0] < cosine <= cosine_range[1]
+
+
+def test_failure_of_the_cleared_round_is_still_a_match(recorded):
+    def fail_when_cleared(index):
+        ReplayDriver._clear_state = None
+        train("sgd", {}, index)
+
+    report = recorded.audit(script=fail_when_cleared, is_cleared=True)
+    assert (report.outcome, report.cleared_sketch) == ("match", b"")
 
 
 def test_only_the_audited_host_can_answer(tmp_path):

@@ -28,7 +28,7 @@ class Stream(IterableDataset):
 def train_with_flaw(flaw, index):
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
-    dataset = AugmentedImages(index)
+    dataset = AugmentedImages(int(os.environ["LOCAL_RANK"]) if flaw == "local rank" else index)
     if flaw == "shard order":
         dataset.labels = np.random.default_rng().permutation(dataset.labels)
     loader = DataLoader(Stream() if flaw == "stream" else dataset, 16)
@@ -60,7 +60,8 @@ def train_with_flaw(flaw, index):
     [
         ("counter", "round 3 differs in: update.*a counter"),
         ("generator", "round 3 differs in: update"),
-        ("shard order", "round 3 differs in: update"),
+        ("shard order", "round 3 differs in: update.*first batch"),
+        ("local rank", "first batch was not the auditor's.*LOCAL_RANK"),
         ("allow_repeats", "allow_repeats=True"),
         ("stream", r"create_batches\(start_step\)"),
         ("accumulation", "batches_per_step=2"),

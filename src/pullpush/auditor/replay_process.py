@@ -72,7 +72,12 @@ class ReplayProcess:
 
 @contextlib.asynccontextmanager
 async def start_replay(
-    fork_server: ForkServer, config: Config, setup: ReplaySetup, worker_index: int, worker_count: int
+    fork_server: ForkServer,
+    config: Config,
+    setup: ReplaySetup,
+    worker_index: int,
+    worker_count: int,
+    local_rank: int = 0,
 ) -> AsyncIterator[ReplayProcess]:
     """Starts the script as a worker whose WORLD_SIZE is `worker_count`, and kills it at the end of the block."""
     with tempfile.TemporaryDirectory(dir=setup.input_directory, ignore_cleanup_errors=True) as directory:
@@ -81,6 +86,7 @@ async def start_replay(
         status_path.write_bytes(WorkerStatus(token=os.environ.get(TOKEN_VARIABLE, "")).encode())
         variables = get_worker_environment(config, worker_index, [worker_index])
         variables |= dict.fromkeys(("WORLD_SIZE", "PULLPUSH_WORKER_COUNT"), str(worker_count))
+        variables |= {"LOCAL_RANK": str(local_rank), "LOCAL_WORLD_SIZE": str(local_rank + 1)}
         variables |= {REPLAY_DIRECTORY_VARIABLE: directory, STATUS_FILE_VARIABLE: str(status_path)}
         process = await fork_server.start_script(variables, Path(directory, "log"), is_fresh=setup.manifest is None)
         with contextlib.closing(process):

@@ -80,6 +80,7 @@ class Replayer:
             outcome=result.outcome,
             mismatched_round=result.mismatched_round,
             correction_sketches=result.correction_sketches,
+            cleared_sketch=result.cleared_sketch,
             detail=_shorten_text(result.detail),
             replay_seconds=audit.seconds["replay"],
         )
@@ -92,8 +93,9 @@ class Replayer:
             return ReplayResult(outcome="missing_state", detail="the worker claims another environment")
         assert claims[0] is not None
         first_round = task.contributions[0].header.round
+        state_path = inputs.get_state_path(first_round)
         async with contextlib.AsyncExitStack() as early_start:
-            with self.inbox.expect_state(task.audit_id, first_round, task.host, inputs.state_path) as delivery:
+            with self.inbox.expect_state(task.audit_id, first_round, task.host, state_path) as delivery:
                 process: ReplayProcess | None = await early_start.enter_async_context(
                     self._start_replay(task, inputs, claims[0].worker_count)
                 )
@@ -109,11 +111,17 @@ class Replayer:
                             return ReplayResult(outcome="missing_state", detail=f"round {first_round}: {problem}")
                     audit.is_stalled = False
             for chain in _split_at_resets(rounds):
-                job = self.profile.create_job(chain, self.sketch_seed)
+                job = replace(
+                    self.profile.create_job(chain, self.sketch_seed), saves_last_state=task.needs_cleared_sketch
+                )
                 result = await self._judge_job(audit, inputs, job, process)
                 if result.outcome != "match":
-                    break
+                    return result
                 process = None
+        if task.needs_cleared_sketch:
+            with contextlib.suppress(ReplayError, OSError):
+                cleared = await self._run_job(audit, inputs, replace(job, rounds=job.rounds[-1:], kind="cleared"), None)
+                return replace(result, cleared_sketch=cleared.cleared_sketch)
         return result
 
     async def _judge_job(
@@ -138,7 +146,7 @@ class Replayer:
                 results.append(result)
             process = None
         try:
-            await self._run_job(audit, inputs, replace(job, rounds=job.rounds[:1], is_control=True), None)
+            await self._run_job(audit, inputs, replace(job, rounds=job.rounds[:1], kind="control"), None)
         except ReplayError as error:
             raise UnavailableError(f"without the worker's state too, {error}") from None
         return ReplayResult(outcome="missing_state", detail=f"twice with the worker's state, {errors[-1]}")
@@ -147,7 +155,7 @@ class Replayer:
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
     ) -> ReplayResult:
         async with contextlib.AsyncExitStack() as stack:
-            worker_count = 0 if job.is_control else job.rounds[0].claim.worker_count
+            worker_count = 0 if job.kind == "control" else job.rounds[0].claim.worker_count
             process = process or await stack.enter_async_context(self._start_replay(audit.task, inputs, worker_count))
             with audit.measure_phase("start"):
                 await process.wait_until_ready(_BASE_TIMEOUT_SECONDS + _TIMEOUT_FACTOR * self.profile.start_seconds)

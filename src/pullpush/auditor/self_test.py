@@ -1,6 +1,7 @@
 """Proves that a script replays: a continuous process records two rounds, and a fresh process repeats each."""
 
 import asyncio
+import contextlib
 import math
 import tempfile
 import time
@@ -17,7 +18,7 @@ from pullpush.worker.audit.replay_files import Recording, ReplayedRound, ReplayJ
 _ADVICE = (
     "A round must depend only on the model, the optimizer, the batches and `worker.round`. Look for a counter or a "
     "moving average that the loop keeps, a buffer with persistent=False, a generator that the script seeds by itself "
-    "or not at all, a shard whose order differs between starts (os.listdir, a set), or a use of the clock"
+    "or not at all, a shard whose order differs between starts (os.listdir, a set), or a use of LOCAL_RANK or the clock"
 )
 
 
@@ -65,8 +66,7 @@ async def run_self_test(fork_server: ForkServer, config: Config, worker_index: i
     identity = worker_index, config.worker_count
     try:
         started_at = time.monotonic()
-        async with start_replay(fork_server, config, ReplaySetup(input_directory=str(directory)), *identity) as process:
-            recording = await process.wait_for_result(Recording, math.inf)
+        recording = await _record_rounds(fork_server, config, worker_index, directory)
         profile = ScriptProfile.from_recording(recording, time.monotonic() - started_at)
         await fork_server.preload_modules(recording.modules, recording.variables)
         setup = ReplaySetup(input_directory=str(directory), manifest=recording.manifest)
@@ -82,3 +82,17 @@ async def run_self_test(fork_server: ForkServer, config: Config, worker_index: i
     except ReplayError as error:
         raise ConfigError(f"the script cannot be audited: as worker {worker_index} of the self-test, {error}") from None
     return profile
+
+
+async def _record_rounds(fork_server: ForkServer, config: Config, worker_index: int, directory: Path) -> Recording:
+    """A replay has LOCAL_RANK 0. If workers share hosts, the recording has 1, unless this host lacks that device."""
+
+    async def record_with_local_rank(local_rank: int) -> Recording:
+        setup = ReplaySetup(input_directory=str(directory))
+        async with start_replay(fork_server, config, setup, worker_index, config.worker_count, local_rank) as process:
+            return await process.wait_for_result(Recording, math.inf)
+
+    if len({group.host for group in config.document.workers}) < config.worker_count:
+        with contextlib.suppress(ReplayError):
+            return await record_with_local_rank(1)
+    return await record_with_local_rank(0)

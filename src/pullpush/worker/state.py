@@ -59,6 +59,14 @@ class CarriedState:
         except (safetensors.SafetensorError, KeyError) as error:
             raise ValueError(f"the carried state is not a safetensors file of NumPy arrays: {error}") from None
 
+    @classmethod
+    def from_file(cls, path: Path) -> Self:
+        """Like `from_bytes`, with one copy fewer. Raises OSError if the file cannot be read."""
+        try:
+            return cls(safetensors.numpy.load_file(path))
+        except (safetensors.SafetensorError, KeyError, TypeError) as error:
+            raise ValueError(f"the carried state is not a safetensors file of NumPy arrays: {error}") from None
+
     @property
     def resets(self) -> Resets:
         """What this state declares about its origin."""

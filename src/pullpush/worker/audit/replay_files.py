@@ -54,8 +54,11 @@ class ReplayJob(Struct, frozen=True, kw_only=True):
     group_keys: tuple[str, ...]
     """The only entries of the optimizer's parameter groups that a state may set."""
     sketch_seed: int | None = None
-    is_control: bool = False
-    """Whether to take a full round from the initial state, which the worker cannot influence, and compare nothing."""
+    kind: Literal["audit", "control", "cleared"] = "audit"
+    """Only an audit compares. A control takes a full round from the initial state, which the worker cannot influence.
+    A cleared round takes the worker's steps, with the optimizer's, the scaler's and BatchNorm's initial state."""
+    saves_last_state: bool = False
+    """Whether to add the state that the last round starts from to the inputs."""
 
 
 class ReplayResult(Struct, frozen=True, kw_only=True):
@@ -67,6 +70,7 @@ class ReplayResult(Struct, frozen=True, kw_only=True):
     digest: str = ""
     """With `mismatch`: the hash of all that the replay computed in that round."""
     correction_sketches: bytes = b""
+    cleared_sketch: bytes = b""
 
 
 class Recording(Struct, frozen=True, kw_only=True):
@@ -109,7 +113,10 @@ class ReplayInputs:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.state_path = directory / "state.safetensors"
+
+    def get_state_path(self, round_number: int) -> Path:
+        """Returns the file of the state from which a round starts."""
+        return self.directory / f"state-{round_number}.safetensors"
 
     def write_model(self, round_number: int, model: ModelState) -> None:
         """Uses the snapshot format of round 0, which omits the outer optimizer's state."""

@@ -76,7 +76,7 @@ class StateStore:
         for stored in self.list_states():
             if stored.previous_nonce == previous_nonce and stored.round <= round_number:
                 with contextlib.suppress(OSError, ValueError):
-                    state = CarriedState.from_bytes(stored.path.read_bytes())
+                    state = CarriedState.from_file(stored.path)
                     if state.compute_hash() == stored.state_hash:
                         return state if stored.round == round_number else state.drop_offset()
         return None

@@ -3,19 +3,19 @@
 import logging
 from concurrent.futures import Future
 
-from pullpush.protocol.audit import ReplayClaim, compute_environment_hash
+from pullpush.protocol.audit import compute_environment_hash
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.audit.bounds import find_bound_violation
-from pullpush.worker.environment import get_world_size
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.claiming_driver import ClaimingDriver
 from pullpush.worker.torch.local_round import LocalRound
-from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
+from pullpush.worker.torch.round_driver import RoundHooks
 
 _logger = logging.getLogger(__name__)
 
 
-class AuditedDriver(RoundDriver):
+class AuditedDriver(ClaimingDriver):
     """Starts each round from exactly the state that the last sealed contribution produced, or from a complete reset."""
 
     def __init__(self, array_worker: ArrayWorker, local_round: LocalRound, hooks: RoundHooks) -> None:
@@ -44,19 +44,11 @@ class AuditedDriver(RoundDriver):
         self._begin_steps(current)
 
     def finish_round(self) -> None:
-        assert self._local_round.round is not None
         # The state shares the correction and the residual with the worker, so it must be stored before they change.
         state_hash = self._state_hash.result() if isinstance(self._state_hash, Future) else self._state_hash
         work = self._finish_steps()
-        claim = ReplayClaim(
-            state_hash=state_hash,
-            batch_count=self._local_round.batch_count,
-            is_reset=isinstance(self._state_hash, str),
-            rate_sums=self._array_worker.arrays.order_rate_sums(work.learning_rate_sums).tobytes(),
-            environment_hash=self._environment_hash,
-            gain_factor=self._local_round.round.gain_factor,
-            worker_count=get_world_size(self._array_worker.config),
-        )
+        is_reset = isinstance(self._state_hash, str)
+        claim = self._create_claim(work, state_hash, is_reset=is_reset, environment_hash=self._environment_hash)
         self._contribute(work, claim)
 
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:

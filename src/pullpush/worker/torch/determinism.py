@@ -5,20 +5,31 @@ import functools
 import importlib.metadata
 import os
 import platform
+from typing import Any
 
 import torch
 from numba.core.registry import cpu_target
 from torch import nn
+from torch.utils.data import DataLoader
 
 from pullpush.files import compute_hash
 from pullpush.protocol.audit import ReplayEnvironment
 
 _PACKAGES = "pullpush", "numba", "numpy", "pillow", "timm", "torchvision", "transformers"
 
+_create_loader_iterator = DataLoader._get_iterator
+
+
+def _create_iterator_without_draws(loader: DataLoader[Any]) -> Any:
+    with torch.random.fork_rng(devices=[]):
+        return _create_loader_iterator(loader)
+
 
 def enable_determinism() -> None:
     """Call before each round, because a trainer may set these options by itself."""
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    # Each pass over a DataLoader draws a seed, so a validation that replays skip would shift the next step's dropout.
+    DataLoader._get_iterator = _create_iterator_without_draws  # type: ignore[method-assign,assignment]
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
     # Filling each new tensor costs a pass over it, and helps only code that reads uninitialized memory.

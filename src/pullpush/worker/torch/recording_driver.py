@@ -12,7 +12,6 @@ from pullpush.algorithm.codec import decode
 from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.files import compute_hash
-from pullpush.protocol.audit import ReplayClaim
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.messages import ContributionHeader
 from pullpush.worker.audit.offline_worker import OfflineWorker
@@ -46,14 +45,14 @@ class RecordingDriver(OfflineDriver):
             worker.inputs.write_model(parent.round, worker.arrays.committed)
         if current.number == _FULL_ROUND:
             state = local_round.export_state(current, copy=False)
-            state.save_file(worker.inputs.state_path)
+            state.save_file(worker.inputs.get_state_path(_FULL_ROUND))
             self._state_hash = state.compute_hash()
         elif current.number in (1, _RESET_ROUND):
             self._state_hash = local_round.reset_state()
         self._started_at = time.monotonic()
         self._begin_steps(current)
 
-    def is_round_over(self, step_count: int) -> bool:
+    def _has_enough_steps(self, step_count: int) -> bool:
         current = self._local_round.round
         assert current is not None
         if current.number == _FULL_ROUND:
@@ -89,7 +88,7 @@ class RecordingDriver(OfflineDriver):
                     rounds=tuple(self._rounds),
                     environment=self._describe_environment(),
                     group_keys=self._group_keys,
-                    state_size=worker.inputs.state_path.stat().st_size,
+                    state_size=worker.inputs.get_state_path(_FULL_ROUND).stat().st_size,
                     round_seconds=self._round_seconds,
                     modules=tuple(sys.modules),
                     variables={name: value for name, value in os.environ.items() if (name + value).isascii()},
@@ -107,12 +106,7 @@ class RecordingDriver(OfflineDriver):
 
     def _create_contribution(self, work: LocalWork, upload: list[Bytes]) -> AuditedContribution:
         worker = self._array_worker
-        claim = ReplayClaim(
-            state_hash=self._state_hash,
-            batch_count=self._local_round.batch_count,
-            is_reset=worker.parent.round + 1 == _RESET_ROUND,
-            rate_sums=worker.arrays.order_rate_sums(work.learning_rate_sums).tobytes(),
-        )
+        claim = self._create_claim(work, self._state_hash, is_reset=worker.parent.round + 1 == _RESET_ROUND)
         header = ContributionHeader(
             run_id=worker.arrays.slicing.manifest.run_id,
             round=worker.parent.round + 1,

@@ -20,11 +20,14 @@ from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import ReplayedRound, ReplayJob, ReplayResult, wait_for_job, write_message
 from pullpush.worker.round_arrays import Outcome, Round, create_round
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.claiming_driver import ClaimingDriver
 from pullpush.worker.torch.local_round import LocalRound, LocalWork
-from pullpush.worker.torch.round_driver import RoundDriver, RoundHooks
+from pullpush.worker.torch.round_driver import RoundHooks
+
+_KEPT_PARTS = "consensus.", "data.", "schedule."
 
 
-class OfflineDriver(RoundDriver):
+class OfflineDriver(ClaimingDriver):
     """What a replay shares with the continuous process of a self-test."""
 
     _array_worker: OfflineWorker
@@ -79,20 +82,25 @@ class ReplayDriver(OfflineDriver):
             self._exit_with_result(ReplayResult(outcome="missing_state", detail=f"round {current.number}: {problem}"))
         self._begin_steps(current)
 
-    def is_round_over(self, step_count: int) -> bool:
+    def _has_enough_steps(self, step_count: int) -> bool:
         """`LocalRound` ends any round at `run.local_steps`, whatever batch count the worker claims."""
-        return not self._job.is_control and self._local_round.batch_count >= self._pending[0].claim.batch_count
+        if self._job.kind == "audit":
+            return self._local_round.batch_count >= self._pending[0].claim.batch_count
+        return self._job.kind == "cleared" and step_count >= self._pending[0].contribution.header.steps
 
     def finish_round(self) -> None:
         worker = self._array_worker
         replayed = self._pending.pop(0)
         expected = replayed.contribution
         work = self._finish_steps()
-        actual = self._describe_work(work)
+        upload = self._local_round.encode_upload(work)
+        if self._job.kind == "cleared":
+            self._exit_with_result(ReplayResult(outcome="match", cleared_sketch=self._measure_upload(upload)))
+        actual = self._describe_work(work, upload)
         state = self._absorb_commit(
             replayed.commit, worker.inputs.read_aggregate(replayed.commit.round, worker.arrays.slicing)
         )
-        if self._job.is_control:
+        if self._job.kind == "control":
             self._exit_with_result(ReplayResult(outcome="match"))
         sketches = b"" if self._pending else self._measure_correction()
         if expected.next_state_hash is not None:
@@ -103,28 +111,41 @@ class ReplayDriver(OfflineDriver):
         claimed = _describe_contribution(expected, len(worker.arrays.slicing.parameter_indices))
         if names := [name for name, value in actual.items() if value != claimed.get(name)]:
             self._exit_with_result(
-                ReplayResult(
-                    outcome="mismatch",
-                    mismatched_round=replayed.commit.round,
-                    detail=f"round {replayed.commit.round} differs in: {', '.join(names)}",
-                    digest=compute_hash(msgspec.msgpack.encode(actual)),
-                )
+                self._explain_mismatch(replayed, names, compute_hash(msgspec.msgpack.encode(actual)))
             )
         if not self._pending:
             self._exit_with_result(ReplayResult(outcome="match", correction_sketches=sketches))
+        if self._job.saves_last_state:
+            state.save_file(worker.inputs.get_state_path(self._pending[0].commit.round))
+
+    def _explain_mismatch(self, replayed: ReplayedRound, names: list[str], digest: str) -> ReplayResult:
+        """Other draws excuse a worker from a conviction, which it can also avoid by withholding its state."""
+        claim, round_number = replayed.claim, replayed.commit.round
+        detail = f"round {round_number} differs in: {', '.join(names)}"
+        if claim.batch_digest != self._local_round.batch_digest:
+            detail += "; the worker says that its first batch was not the auditor's"
+        if claim.draw_digest != self._draw_digest and claim.batch_count == self._local_round.batch_count:
+            detail += (
+                "; the worker says that it drew other random numbers, as code does that runs before a step and only "
+                "outside replays"
+            )
+            return ReplayResult(outcome="missing_state", detail=detail)
+        return ReplayResult(outcome="mismatch", mismatched_round=round_number, detail=detail, digest=digest)
 
     def _load_state(self, replayed: ReplayedRound, current: Round) -> str | None:
         """Returns why the worker's state cannot be used, if it cannot."""
         worker, claim = self._array_worker, replayed.claim
         try:
-            if self._job.is_control:
+            if self._job.kind == "control":
                 self._local_round.reset_state()
             elif claim.is_reset:
                 self._local_round.reset_state(claim.state_hash)
             else:
-                state = CarriedState.from_bytes(worker.inputs.state_path.read_bytes())
+                state = CarriedState.from_file(worker.inputs.get_state_path(current.number))
                 if state.compute_hash() != claim.state_hash:
                     return "the state does not have the hash in the contribution's header"
+                if self._job.kind == "cleared":
+                    state = self._clear_state(state, current)
                 self._local_round.import_state(state)
                 if keys := set(self._local_round.list_group_keys()).difference(self._job.group_keys):
                     return f"the state sets the optimizer's option {min(keys)!r}, which no step changes"
@@ -133,10 +154,17 @@ class ReplayDriver(OfflineDriver):
             return str(error)
         return None
 
-    def _describe_work(self, work: LocalWork) -> dict[str, object]:
+    def _clear_state(self, state: CarriedState, current: Round) -> CarriedState:
+        """Returns `state` with the initial values of the parts that nothing but a replay checks."""
+        self._local_round.reset_state()
+        initial = self._local_round.export_state(current, copy=False).arrays
+        kept = {name: array for name, array in state.arrays.items() if name.startswith(_KEPT_PARTS)}
+        return CarriedState(kept | {name: array for name, array in initial.items() if not name.startswith(_KEPT_PARTS)})
+
+    def _describe_work(self, work: LocalWork, upload: list[Bytes]) -> dict[str, object]:
         """Returns the replay's counterpart of `_describe_contribution`."""
         worker = self._array_worker
-        hashes = [compute_hash(payload) for payload in self._local_round.encode_upload(work)]
+        hashes = list(map(compute_hash, upload))
         parameter_count = len(worker.arrays.slicing.parameter_indices)
         return {
             "update": hashes[:parameter_count],
@@ -148,6 +176,14 @@ class ReplayDriver(OfflineDriver):
             "clipped steps": work.clipped_step_count,
             "BatchNorm report": msgspec.msgpack.encode(work.batch_norm),
         }
+
+    def _measure_upload(self, upload: list[Bytes]) -> bytes:
+        assert self._job.sketch_seed is not None
+        arrays = self._array_worker.arrays
+        projection = Projection(self._job.sketch_seed, arrays.layout.block_tensors)
+        pairs = zip(upload, arrays.slicing.block_ranges, strict=False)
+        sketches = [projection.measure(payload, arrays.algorithm.upload_bits, blocks)[0] for payload, blocks in pairs]
+        return bytes(np.sum(sketches, axis=0).tobytes())
 
     def _measure_correction(self) -> bytes:
         if self._job.sketch_seed is None:

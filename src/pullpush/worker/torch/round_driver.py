@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from pullpush.protocol.audit import ReplayClaim, ReplayEnvironment
+from pullpush.protocol.audit import ReplayClaim
 from pullpush.worker.array_worker import ArrayWorker
 from pullpush.worker.round_arrays import Round
 from pullpush.worker.state import CarriedState
@@ -42,11 +42,6 @@ class RoundDriver:
 
     def close(self) -> None:
         """Ends any background work."""
-
-    def _describe_environment(self) -> ReplayEnvironment:
-        """Adds the one setting of the steps that an edit of the cluster file can change."""
-        is_clipping = self._array_worker.config.run.clip_gradients is not False
-        return self._local_round.describe_environment() | {"run.clip_gradients": str(is_clipping)}
 
     def _begin_steps(self, current: Round | None) -> None:
         if current and self._hooks.on_start:
