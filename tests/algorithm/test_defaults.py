@@ -18,8 +18,10 @@ def test_small_run_is_a_plain_average(size):
     assert (settings.outer_rate, settings.outer_momentum, settings.second_moment) == (1, 0, "output")
 
 
-def test_short_rounds_get_no_outer_momentum():
-    assert resolve_size(256, 10_000, 20).outer_momentum == 0
+@pytest.mark.parametrize(("local_steps", "expected_gain"), [(1, 1), (4, 4), (20, 20), (50, 24.2)])
+def test_only_rounds_of_a_few_steps_limit_the_gain_of_a_large_run(local_steps, expected_gain):
+    settings = resolve_size(256, 1500, local_steps)
+    assert settings.outer_rate / (1 - settings.outer_momentum) == pytest.approx(expected_gain, abs=0.1)
 
 
 @pytest.mark.parametrize(
@@ -35,7 +37,7 @@ def test_large_fleet_gets_the_measured_settings(size, expected):
     settings = resolve_size(*size)
     actual = (settings.outer_rate, settings.outer_momentum, settings.drift_gain, settings.drift_decay)
     assert actual == pytest.approx(expected, abs=0.003)
-    assert settings.second_moment == "tensor"
+    assert settings.second_moment == "feature"
 
 
 def test_every_derived_value_is_valid_in_a_cluster_file():

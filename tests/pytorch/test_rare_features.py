@@ -7,7 +7,7 @@ from torch import nn
 
 from harness.torch_training import PLAIN_AVERAGE, start_cluster
 from pullpush import Worker
-from pullpush.worker.torch.second_moment import average_second_moments
+from pullpush.worker.torch.second_moment import average_second_moments, find_feature_axes
 
 
 @pytest.mark.parametrize(
@@ -15,7 +15,8 @@ from pullpush.worker.torch.second_moment import average_second_moments
     [
         ("output", 1),
         ("tensor", 1),
-        pytest.param("tensor", 2, marks=pytest.mark.xfail(strict=True, reason="ACCURACY-26: a deep model's inputs")),
+        ("feature", 1),
+        ("feature", 2),
     ],
 )
 def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, second_moment, layer_count):
@@ -38,12 +39,32 @@ def test_rare_feature_keeps_its_step_and_an_absent_class_does_not(tmp_path, seco
     assert weight[1, 0] / weight[0, 0] < 0.1
 
 
+@pytest.mark.parametrize("embedding_class", [nn.Embedding, nn.EmbeddingBag])
+@pytest.mark.parametrize(("second_moment", "expected_ratio"), [("feature", 1e-4), ("tensor", 1)])
+def test_rare_embedding_row_keeps_its_second_moment(embedding_class, second_moment, expected_ratio):
+    model = nn.Sequential(embedding_class(3, 2), nn.Linear(2, 3))
+    weight = model[0].weight
+    optimizer = torch.optim.Adam(model.parameters())
+    weight.grad = torch.tensor([[1.0], [0.01], [1.0]]).repeat(1, 2)
+    optimizer.step()
+    average_second_moments(optimizer, {weight}, 0, find_feature_axes(model, second_moment))
+    moments = optimizer.state[weight]["exp_avg_sq"]
+    assert (moments[1] / moments[0]).tolist() == pytest.approx([expected_ratio] * 2, rel=0.6)
+
+
+def test_hidden_layers_have_no_features():
+    mlp = nn.Sequential(nn.LayerNorm(3), nn.Linear(3, 3), nn.Linear(3, 3))
+    assert list(map(id, find_feature_axes(mlp, "feature"))) == [id(mlp[1].weight)]
+    assert not find_feature_axes(mlp, "tensor")
+    assert not find_feature_axes(nn.Sequential(nn.Conv1d(3, 3, 1), nn.Linear(3, 3)), "feature")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ACCURACY-26: one large column makes the others rare")
 def test_similar_features_share_a_second_moment_beside_a_large_one():
     weight = nn.Parameter(torch.zeros(2, 3))
     optimizer = torch.optim.Adam([weight])
     weight.grad = torch.tensor([100, 1, 0.7]).repeat(2, 1)
     optimizer.step()
-    average_second_moments(optimizer, {weight}, 0, weight)
+    average_second_moments(optimizer, {weight}, 0, {weight: 1})
     second_moment = optimizer.state[weight]["exp_avg_sq"]
     assert second_moment[0, 1] == second_moment[0, 2]

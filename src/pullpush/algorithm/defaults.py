@@ -1,6 +1,6 @@
 """Derives the settings that the cluster file leaves at "auto" from the size of the run.
 
-journal/outer-gain.md has the evidence for each constant.
+journal/outer-gain.md and journal/short-rounds.md have the evidence for each constant.
 """
 
 import math
@@ -17,7 +17,6 @@ _MAX_OUTER_RATE = 1.3
 """Above 4 / 3, a high momentum diverges in a direction in which the workers converge within a round."""
 _STEP_COUNT_AT_UNIT_GAIN = 12_800
 """The steps of all workers in the whole run up to which it is a plain average."""
-_LOCAL_STEPS_WITHOUT_MOMENTUM = 20
 _HORIZON_EXPONENT = 0.4
 _MAX_DRIFT_GAIN = 0.3
 _DRIFT_GAIN_PER_HORIZON = 3.0
@@ -43,10 +42,9 @@ def compute_outer_gain(worker_count: int, effective_count: float, round_count: i
     fleet_limit = effective_count / 2
     # A short run from a good model has no time to undo that noise.
     length_limit = math.sqrt(worker_count * round_count * local_steps / _STEP_COUNT_AT_UNIT_GAIN)
-    # The inner optimizer's momentum outlasts a short round, and two momenta in series oscillate.
-    horizon = min(_compute_max_horizon(round_count), (local_steps / _LOCAL_STEPS_WITHOUT_MOMENTUM) ** 2)
-    stability_limit = _MAX_OUTER_RATE * max(horizon, 1.0)
-    return max(1.0, min(fleet_limit, length_limit, stability_limit))
+    horizon_limit = _MAX_OUTER_RATE * _compute_max_horizon(round_count)
+    # The inner optimizer's momentum outlasts a round of a few steps, and two momenta in series oscillate.
+    return max(1.0, min(fleet_limit, length_limit, horizon_limit, float(local_steps)))
 
 
 def resolve_settings(
@@ -69,7 +67,7 @@ def resolve_settings(
         "outer_momentum": round(1 - outer_rate / outer_gain, 4),
         "drift_gain": round(drift_gain, 4),
         "drift_decay": round(1 - drift_gain / _DRIFT_GAIN_PER_DECAY, 4),
-        "second_moment": "tensor" if outer_gain >= _MIN_GAIN_FOR_TENSOR_MOMENTS else "output",
+        "second_moment": "feature" if outer_gain >= _MIN_GAIN_FOR_TENSOR_MOMENTS else "output",
     }
     values = msgspec.structs.asdict(settings)
     return ResolvedSettings(**{name: defaults[name] if value == AUTO else value for name, value in values.items()})

@@ -14,7 +14,7 @@ UploadBits = Literal[4, 8, 32]
 DownloadBits = Literal[3, 4, 8, 32]
 Quantizer = Literal["fitted", "peak"]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
-SecondMoment = Literal["tensor", "output", "element"]
+SecondMoment = Literal["feature", "tensor", "output", "element"]
 Auto = Literal["auto"]
 AUTO: Auto = "auto"
 """Stands for a value that round 0 derives from the size of the run: see defaults.py."""
@@ -45,7 +45,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     step, suits IID shards and costs up to 30 points under label skew: see journal/fleet-batch-norm.md."""
     second_moment: SecondMoment | Auto = AUTO
     """What Adam keeps one scale for: each tensor, only the output layer's tensors, or each element as usual. "tensor"
-    gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md."""
+    gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md. "feature" is
+    "tensor", except that rare input features keep their own scales: see journal/accuracy-26-adam-rare-features.md."""
 
     # Encoding
     upload_bits: UploadBits = 4

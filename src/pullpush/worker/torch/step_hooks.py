@@ -15,7 +15,7 @@ from pullpush.worker.torch.drift_correction import DriftCorrection
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
 from pullpush.worker.torch.schedule_group import ScheduleGroup
-from pullpush.worker.torch.second_moment import average_second_moments, find_linear_weight, select_averaged_parameters
+from pullpush.worker.torch.second_moment import average_second_moments, find_feature_axes, select_averaged_parameters
 from pullpush.worker.torch.write_back import WriteBackDetector
 
 _Call = tuple[tuple[Any, ...], dict[str, Any]]
@@ -69,7 +69,7 @@ class StepHooks:
         self._average_second_moments = partial(
             average_second_moments,
             parameters=select_averaged_parameters(self._model, self._arrays.algorithm.second_moment),
-            linear_weight=find_linear_weight(self._model),
+            feature_axes=find_feature_axes(self._model, self._arrays.algorithm.second_moment),
         )
 
     def take_batch_step_count(self) -> int:
