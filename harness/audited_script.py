@@ -83,7 +83,10 @@ def train(scenario, behavior, index):
         if scenario == "added-group" and len(optimizer.param_groups) == 1 and current.number >= 2:
             optimizer.add_param_group({"params": model[8].parameters(), "lr": 0.02})
 
-    with Worker(model, optimizer, scheduler=scheduler, on_round_start=add_group, on_round_end=shift_update) as worker:
+    options = {"on_round_start": add_group, "on_round_end": shift_update}
+    if scenario == "sgd" and torch.__version__ >= "2.6":
+        options["input_shape"] = (3, 6, 6)
+    with Worker(model, optimizer, scheduler=scheduler, **options) as worker:
         batches = worker.iterate(create_loader(scenario, index), batches_per_step=accumulation_count)
         for batch_index, (images, labels) in enumerate(batches):
             scaler.scale(nn.functional.cross_entropy(model(images), labels)).backward()

@@ -7,6 +7,7 @@ Activations are [channel, position, sample], so every loop vectorizes over the s
 import numpy as np
 
 from benchmarks.simulation.matmul import add_and_clamp, compile_function, copy_row, multiply, sum_row, transpose
+from pullpush.worker.torch.preconditioner import RANK
 from pullpush.worker.torch.second_moment import MAX_STEP_SIZE, get_averaging_interval
 
 LAYER = np.dtype(
@@ -184,6 +185,18 @@ def _differentiate_loss(workspace, labels, samples, logit_offsets, margin):
 
 
 @compile_function
+def _precondition_gradient(layers, bases, workspace, gradient):
+    for index in range(len(bases)):
+        layer = layers[index]
+        rows = gradient[layer.weight :]
+        multiply(workspace[_SCRATCH], rows, bases[index, 0], layer.channel_count, layer.fan_in, RANK, False)
+        multiply(
+            workspace[_COLUMNS], workspace[_SCRATCH], bases[index, 1], layer.channel_count, RANK, layer.fan_in, False
+        )
+        copy_row(rows, workspace[_COLUMNS], layer.channel_count * layer.fan_in, True)
+
+
+@compile_function
 def _step_sgd(parameters, gradient, share, correction, rate, decay, velocities):
     for j in range(len(parameters)):
         velocity = np.float32(0.9) * velocities[j] + share * gradient[j] + decay * parameters[j]
@@ -216,7 +229,7 @@ def train(network, inputs, labels, samples, adjustment, parameters, normalizatio
     Each step also adds the learning rate times `correction`. `adjustment` is (logit offsets, margin). `normalization`
     is (moving averages of the batch statistics, their rate, each channel's coefficients from `FleetStatistics`).
     """
-    layers, patches, workspaces, gradients = network
+    layers, patches, workspaces, gradients, bases = network
     rate, decay, earlier_step_count, first_step, moments, averaged_ranges = optimizer
     step_count, batch_count, batch_size = samples.shape
     gradient = gradients[0]
@@ -232,6 +245,7 @@ def train(network, inputs, labels, samples, adjustment, parameters, normalizatio
             _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], batch_size)
             if batch:
                 copy_row(gradient, gradients[1], len(gradient), True)
+        _precondition_gradient(layers, bases, workspaces[-1], gradient)
         if len(moments) == 1:
             _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
         else:

@@ -22,6 +22,7 @@ from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
+from pullpush.worker.torch.preconditioner import Preconditioner
 
 _NO_CONSTANTS = np.zeros(0, np.uint8)
 
@@ -161,6 +162,9 @@ class Simulation:
 
     def run_round(self) -> None:
         """Trains, aggregates and commits one round. Raises FloatingPointError if the run has diverged."""
+        if self.scenario.has_input_shape:
+            module = self.network.load(self.model, self.statistics)
+            self.network.load_bases(Preconditioner(module, self.problem.held_out[0].shape[1:]).bases)
         step_counts = self._get_step_counts()
         channel_payloads = {name: np.tile(value, (len(self.states), 1)) for name, value in self.channel_values.items()}
         payloads = [self._train_worker(worker, count, channel_payloads) for worker, count in enumerate(step_counts)]

@@ -13,6 +13,7 @@ from pullpush.algorithm.kernels import BLOCK_SIZE, Doubles, Floats, Indices
 from pullpush.algorithm.settings import SecondMoment
 from pullpush.demo.resnet import ResidualBlock
 from pullpush.protocol.layout import Layout, TensorSpec
+from pullpush.worker.torch.preconditioner import RANK, Basis
 from pullpush.worker.torch.second_moment import select_averaged_parameters
 
 
@@ -108,9 +109,16 @@ class Network:
             [tuple(layer[name] for name in backprop.LAYER.names) for layer in builder.layers], backprop.LAYER
         )
         row_size = batch_size * (np.maximum(table["fan_in"], table["channel_count"]) * table["position_count"]).max()
+        row_size = max(row_size, (table["fan_in"] * table["channel_count"]).max())
         workspaces = create_aligned_zeros(len(table) + 1, backprop.WORKSPACE_ROW_COUNT, row_size + 80)
         gradients = create_aligned_zeros(2, len(self.initial_parameters))
-        self._kernel_state = table, np.array(builder.patches, np.int64), workspaces, gradients
+        self._kernel_state = (
+            table,
+            np.array(builder.patches, np.int64),
+            workspaces,
+            gradients,
+            create_aligned_zeros(0, 2, 16),
+        )
         self._vectors = create_aligned_zeros(2, len(self.initial_parameters))
 
     def create_fleet_statistics(self, local_steps: int) -> FleetStatistics:
@@ -137,6 +145,16 @@ class Network:
         ):
             buffer.copy_(values)
         return self.module
+
+    def load_bases(self, bases: dict[torch.Tensor, Basis]) -> None:
+        """Makes `train` precondition the gradients of these weights."""
+        table = self._kernel_state[0]
+        matrices = create_aligned_zeros(len(table), 2, RANK * table["fan_in"].max())
+        for weight, (directions, changes) in bases.items():
+            index = table["weight"].tolist().index(self._offsets[weight])
+            matrices[index, 0].reshape(-1, RANK)[: len(directions), : len(changes)] = directions.numpy()
+            matrices[index, 1, : changes.numel()] = changes.flatten().numpy()
+        self._kernel_state = *self._kernel_state[:-1], matrices
 
     def train(
         self,

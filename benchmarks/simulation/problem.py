@@ -63,6 +63,8 @@ class Scenario:
     """Whether to keep the peak learning rate, in place of the tasks' schedule."""
     adjustment_strength: float = STRENGTH
     """Of the adjusted loss; 0 is plain cross-entropy."""
+    has_input_shape: bool = False
+    """Whether the workers pass `input_shape` to `Worker`, which turns the preconditioner on."""
     has_stragglers: bool = True
     """The persistent stragglers are the workers that hold most of the last two classes."""
     deadline_factor: float = DEADLINE_FACTOR

@@ -1,3 +1,4 @@
+import dataclasses
 import os
 import subprocess
 import sys
@@ -105,8 +106,11 @@ def test_kernels_match_pytorch(tmp_path, monkeypatch, name, second_moment, is_fl
             torch.testing.assert_close(tensor, expected.state_dict()[key], rtol=0, atol=1e-4)
 
 
-@pytest.mark.parametrize(("name", "bits", "tolerance"), [("mlp", {}, 0.05), ("cnn", FLOAT32, 0.01)])
-def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, tolerance):
+@pytest.mark.parametrize(
+    ("name", "bits", "input_shape", "tolerance"),
+    [("mlp", {}, None, 0.05), ("cnn", FLOAT32, None, 0.01), ("cnn", FLOAT32, (3, 8, 8), 0.01)],
+)
+def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, input_shape, tolerance):
     """Both see the same batches. With the default encodings, they differ by their dither."""
     worker_count = 10
     round_count = 4
@@ -115,7 +119,7 @@ def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, tol
     fleet = {"worker_count": worker_count, "site_count": 2, "seed": 0}
     task = create_task(name, **fleet)
     scenario = Scenario(task=name, round_count=round_count, local_steps=step_count, has_stragglers=False, **fleet)
-    simulation = Simulation(scenario, settings)
+    simulation = Simulation(dataclasses.replace(scenario, has_input_shape=bool(input_shape)), settings)
     counts = simulation.problem.count_classes()
 
     def train(index):
@@ -129,7 +133,9 @@ def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, tol
         def get_factor(completed_rounds):
             return task.get_learning_rate_factor(completed_rounds / round_count)
 
-        with Worker(model, optimizer, cluster.config.path, scheduler=get_factor, index=index) as worker:
+        with Worker(
+            model, optimizer, cluster.config.path, scheduler=get_factor, index=index, input_shape=input_shape
+        ) as worker:
             for batch in worker.iterate(list(batches)):
                 optimizer.zero_grad()
                 criterion(model(inputs[batch]), labels[batch]).backward()

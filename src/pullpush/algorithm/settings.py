@@ -46,7 +46,7 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     second_moment: SecondMoment | Auto = AUTO
     """What Adam keeps one scale for: each tensor, only the output layer's tensors, or each element as usual. "tensor"
     gains up to 6 points under label skew, and costs a transformer up to 1.3: see journal/outer-gain.md. "feature" is
-    "tensor", except that rare input features keep their own scales: see journal/accuracy-26-adam-rare-features.md."""
+    "tensor", but with a scale per feature in an input layer with rare features."""
 
     # Encoding
     upload_bits: UploadBits = 4

@@ -24,6 +24,7 @@ from pullpush.worker.torch.input_digests import compute_batch_digest
 from pullpush.worker.torch.model_checks import check_ownership
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
+from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.ranks import RankStates
 from pullpush.worker.torch.schedule_group import ScheduleGroup
 from pullpush.worker.torch.step_hooks import StepHooks
@@ -56,6 +57,7 @@ class LocalRound:
         schedule: ScheduleGroup,
         batch_norm: BatchNormControl,
         data: DataOrder,
+        preconditioner: Preconditioner | None = None,
     ) -> None:
         self.round: Round | None = None
         """The round in progress; None before the first and after the run."""
@@ -72,7 +74,8 @@ class LocalRound:
         self._data = data
         self._rollback = OptimizerRollback(transfer.model, optimizer)
         self._divergence = DivergenceMonitor(transfer.model, optimizer, arrays.start, worker_index)
-        self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback)
+        self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner)
+        self._preconditioner = preconditioner
         self._has_unreviewed_batch = False
         self._is_paused = False
         self._initial_state = InitialState(self._get_state_holders(), self._rollback, self._divergence.scalers, data)
@@ -161,6 +164,9 @@ class LocalRound:
             self._batch_norm.close()
             return
         self._data.begin_round(current)
+        if self._preconditioner:
+            self._transfer.load_commit()
+            self._preconditioner.measure_inputs()
         self._modes = self._describe_modes()
         self._load_start()
         self._transfer.averages.begin_round()

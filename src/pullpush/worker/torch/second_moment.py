@@ -40,34 +40,42 @@ def select_averaged_parameters(model: nn.Module, second_moment: SecondMoment) ->
     return set(parameters[max(weight_indices, default=0) :])
 
 
-def find_feature_axes(model: nn.Module, second_moment: SecondMoment) -> dict[torch.Tensor, int]:
-    """Returns the weights that read the data's features, each with the axis that indexes those.
+def find_linear_weight(model: nn.Module) -> torch.Tensor | None:
+    """Returns the weight of a linear model: one whose only matrix is that of an `nn.Linear`."""
+    matrices = {name: parameter for name, parameter in model.named_parameters() if parameter.dim() > 1}
+    if len(matrices) != 1:
+        return None
+    name, weight = matrices.popitem()
+    return weight if isinstance(dict(model.named_modules()).get(name.rpartition(".")[0]), nn.Linear) else None
 
-    Under "feature" they are the embeddings, and the first matrix if it is that of an `nn.Linear`. Otherwise that matrix
-    counts only in a linear model, which has no other.
+
+def find_feature_axes(model: nn.Module, second_moment: SecondMoment) -> dict[torch.Tensor, int]:
+    """Returns the weights that read the data's features, under "feature", each with the axis that indexes those.
+
+    They are the embeddings, and the first matrix if it is that of an `nn.Linear`.
     """
-    matrices = [parameter for parameter in model.parameters() if parameter.dim() > 1]
+    first_matrix = next((parameter for parameter in model.parameters() if parameter.dim() > 1), None)
     axes: dict[torch.Tensor, int] = {}
-    for module in model.modules():
-        weight = dict(module.named_parameters(recurse=False)).get("weight")
-        if weight is None or not matrices:
-            continue
-        if isinstance(module, nn.Embedding | nn.EmbeddingBag) and second_moment == "feature":
-            axes[weight] = 0
-        elif isinstance(module, nn.Linear) and weight is matrices[0]:
-            axes.setdefault(weight, 1)
-    return axes if second_moment == "feature" or len(matrices) == 1 else {}
+    for module in model.modules() if second_moment == "feature" else ():
+        for weight in module.parameters(recurse=False):
+            if isinstance(module, nn.Embedding | nn.EmbeddingBag) and weight.dim() == 2:
+                axes[weight] = 0
+            elif isinstance(module, nn.Linear) and weight is first_matrix:
+                axes.setdefault(weight, 1)
+    return axes
 
 
 def average_second_moments(
     optimizer: torch.optim.Optimizer,
     parameters: set[torch.Tensor],
     step_index: int,
+    linear_weight: torch.Tensor | None = None,
     feature_axes: Mapping[torch.Tensor, int] | None = None,
 ) -> None:
     """Replaces the second moment of each of `parameters` by its mean, if due after step `step_index` of a round.
 
-    A rare feature of a weight in `feature_axes` gets its own mean, or the frequent features would set its step.
+    A rare input feature of `linear_weight` gets its own mean, or the frequent features would set its step. If any
+    other weight in `feature_axes` has a rare feature, each of its features does.
     """
     # ADOPT clips its own steps, and its first moment is not in units of the gradient.
     is_adopt = any(base.__name__.lower() == "adopt" for base in type(optimizer).__mro__)
@@ -77,16 +85,19 @@ def average_second_moments(
         for parameter in parameters.intersection(group["params"]):
             state = optimizer.state.get(parameter, {})
             if (second_moment := state.get("exp_avg_sq")) is not None:
-                _average_moment(second_moment, (feature_axes or {}).get(parameter))
+                _average_moment(second_moment, parameter is linear_weight, (feature_axes or {}).get(parameter))
                 if not is_adopt:
                     _bound_step(state, *map(float, group["betas"][:2]))
 
 
-def _average_moment(second_moment: torch.Tensor, feature_axis: int | None) -> None:
+def _average_moment(second_moment: torch.Tensor, is_linear: bool, feature_axis: int | None) -> None:
     mean = second_moment.mean()
-    if feature_axis is not None:
-        feature_means = second_moment.mean(1 - feature_axis, keepdim=True)
+    if is_linear:
+        feature_means = second_moment.mean(0)
         mean = torch.where(feature_means < _RARE_FEATURE_RATIO * mean, feature_means, mean)
+    elif feature_axis is not None:
+        feature_means = second_moment.mean(1 - feature_axis, keepdim=True)
+        mean = torch.where(feature_means.min() < _RARE_FEATURE_RATIO * mean, feature_means, mean)
     second_moment.copy_(mean)
 
 

@@ -14,8 +14,14 @@ from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from pullpush.worker.torch.drift_correction import DriftCorrection
 from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import OptimizerRollback
+from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.schedule_group import ScheduleGroup
-from pullpush.worker.torch.second_moment import average_second_moments, find_feature_axes, select_averaged_parameters
+from pullpush.worker.torch.second_moment import (
+    average_second_moments,
+    find_feature_axes,
+    find_linear_weight,
+    select_averaged_parameters,
+)
 from pullpush.worker.torch.write_back import WriteBackDetector
 
 _Call = tuple[tuple[Any, ...], dict[str, Any]]
@@ -32,6 +38,7 @@ class StepHooks:
         schedule: ScheduleGroup,
         batch_norm: BatchNormControl,
         rollback: OptimizerRollback,
+        preconditioner: Preconditioner | None,
     ) -> None:
         self.phase: Literal["before", "training", "ended"] = "before"
         self.step_count = 0
@@ -43,6 +50,7 @@ class StepHooks:
         self._schedule = schedule
         self._batch_norm = batch_norm
         self._rollback = rollback
+        self._preconditioner = preconditioner
         self._corrections: list[DriftCorrection]
         self._average_second_moments: Callable[..., None]
         self._is_stepping = False
@@ -69,6 +77,7 @@ class StepHooks:
         self._average_second_moments = partial(
             average_second_moments,
             parameters=select_averaged_parameters(self._model, self._arrays.algorithm.second_moment),
+            linear_weight=find_linear_weight(self._model),
             feature_axes=find_feature_axes(self._model, self._arrays.algorithm.second_moment),
         )
 
@@ -95,7 +104,7 @@ class StepHooks:
             )
         call = None
         if self.phase == "training" and not self._is_stepping:
-            call = self._clip_gradients(index, arguments, options)
+            call = self._prepare_gradients(index, arguments, options)
         self._is_stepping = True
         if self._schedule.has_new_groups:
             self._schedule.adopt_new_groups()
@@ -106,11 +115,11 @@ class StepHooks:
             self.has_trial_step = True
         return call
 
-    def _clip_gradients(self, index: int, arguments: tuple[Any, ...], options: dict[str, Any]) -> _Call | None:
+    def _prepare_gradients(self, index: int, arguments: tuple[Any, ...], options: dict[str, Any]) -> _Call | None:
         """With a closure, as in Lightning, the gradients exist only after its first call."""
         closure = options.get("closure", arguments[1] if len(arguments) > 1 else None)
         if not callable(closure):
-            self._batch_norm.begin_step(index)
+            self._transform_gradients(index)
             return None
         call_count = 0
 
@@ -118,12 +127,17 @@ class StepHooks:
             nonlocal call_count
             loss = closure(*arguments, **options)
             if (call_count := call_count + 1) == 1:
-                self._batch_norm.begin_step(index)
+                self._transform_gradients(index)
             return loss
 
         if "closure" in options:
             return arguments, options | {"closure": compute_loss}
         return (arguments[0], compute_loss, *arguments[2:]), options
+
+    def _transform_gradients(self, index: int) -> None:
+        self._batch_norm.begin_step(index)
+        if self._preconditioner:
+            self._preconditioner.transform_gradients(self._members[index])
 
     def _record_step(self, index: int, optimizer: Optimizer, *arguments: object) -> None:
         # The hooks can run twice for an optimizer that calls `super().step()`.

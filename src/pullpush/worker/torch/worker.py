@@ -30,6 +30,7 @@ from pullpush.worker.torch.model_checks import check_initial_values, check_owner
 from pullpush.worker.torch.model_transfer import ModelTransfer
 from pullpush.worker.torch.moving_averages import Average, MovingAverages
 from pullpush.worker.torch.optimizer_group import combine_optimizers, list_members
+from pullpush.worker.torch.preconditioner import Preconditioner
 from pullpush.worker.torch.rank_driver import RankDriver
 from pullpush.worker.torch.recording_driver import RecordingDriver
 from pullpush.worker.torch.replay_driver import ReplayDriver
@@ -66,6 +67,8 @@ class Worker:
             A list has one, or None, for each optimizer.
         scheduler_unit: What the scheduler counts. By default optimizer steps if the loop steps it after each of
             them, and otherwise epochs or rounds. The worker positions it, and the loop's calls have no effect.
+        input_shape: The shape of one sample, if the model takes one floating-point tensor. It turns on the
+            preconditioner, which gains accuracy under skew.
         epochs: The number of equal parts into which `iterate_epochs` divides the run.
         unfreeze: Parts of `model` that stay frozen for the given number of epochs, or without `epochs` of rounds.
         moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
@@ -86,6 +89,7 @@ class Worker:
         *,
         scheduler: Scheduler | Sequence[Scheduler | None] | None = None,
         scheduler_unit: SchedulerUnit | None = None,
+        input_shape: Sequence[int] | None = None,
         epochs: int | None = None,
         unfreeze: Mapping[nn.Module, int] | None = None,
         moving_averages: Mapping[Average, nn.Module] | Iterable[tuple[Average, nn.Module]] = (),
@@ -112,6 +116,7 @@ class Worker:
         averages = MovingAverages(model, [(average, unwrap_model(source)) for average, source in pairs])
         with unfreezing.mark_trainable():
             specs = describe_tensors(tensors, averages.inner_tensors)
+        preconditioner = None if input_shape is None else Preconditioner(model, input_shape)
         batch_norm = BatchNormControl(model, optimizer, self.config)
 
         def join_run() -> tuple[Any, ...]:
@@ -141,7 +146,9 @@ class Worker:
         if store := os.environ.get(GRADIENT_STORE_VARIABLE):  # This hook must precede those of the local round.
             attach_gradient_averaging(store, list_members(optimizer), self.index, self.config.shard_sizes)
         transfer = ModelTransfer(model, arrays, ranks, averages, unfreezing)
-        self._local_round = LocalRound(transfer, optimizer, self.index, schedule, batch_norm, self._data)
+        self._local_round = LocalRound(
+            transfer, optimizer, self.index, schedule, batch_norm, self._data, preconditioner
+        )
         hooks = RoundHooks(on_round_start, on_round_end)
         self._driver = RankDriver(
             ranks, self._local_round, lambda driven: _create_driver(self.array_worker, driven, hooks)
