@@ -22,6 +22,7 @@ from pullpush.launcher.deploy.preflight import (
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.layout import Layout, TensorSpec
 from pullpush.protocol.messages import ReplicaStatus
+from pullpush.protocol.records import Commit, Record
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 from tests.cli.commands import wait_until
@@ -87,6 +88,16 @@ def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
     layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
     statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(free_bytes))}
     (finding,) = check_disks(create_config(tmp_path), layout, statuses)
+    assert finding.level == expected_level
+
+
+@pytest.mark.parametrize(("missing_rounds", "expected_level"), [((), "ok"), (((0, 895),), "error")])
+def test_disk_space_includes_the_rounds_that_a_replica_has_yet_to_copy(tmp_path, missing_rounds, expected_level):
+    layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
+    commit = Commit(round=900, attempt="a", parent_hash="", model_hash="", schedule_round=900)
+    head = Record(commit=commit, config_hash="", committed_at=0)
+    status = ReplicaStatus(head, True, None, int(20e9), missing_rounds=missing_rounds)
+    (finding,) = check_disks(create_config(tmp_path), layout, {"replica-0": status})
     assert finding.level == expected_level
 
 

@@ -220,7 +220,8 @@ def check_disks(
     for name, status in statuses.items():
         host = disk_hosts[name]
         first_round = status.head.commit.schedule_round + 1 if status.head else 0
-        required_bytes[host] += estimate_replica_bytes(config, layout, first_round, manifest)
+        missing_count = sum(last + 1 - first for first, last in status.missing_rounds)
+        required_bytes[host] += estimate_replica_bytes(config, layout, max(first_round - missing_count, 0), manifest)
         free_bytes[host] = status.free_bytes
         if status.problem:
             is_blocked = status.problem.startswith(FORMER_HOSTS_PROBLEM)
