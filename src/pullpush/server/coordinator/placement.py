@@ -13,6 +13,8 @@ from pullpush.storage.model_state import Slicing
 
 MIN_SLICE_VALUES = 2**17
 MAX_SLICE_VALUES = 2**23
+OWNER_SLICE_VALUES_PER_WORKER = 2**16
+"""A further slice costs an aggregator two requests per worker, about as long as these values take to another site."""
 
 
 def choose_slice_count(config: Config, layout: Layout) -> int:
@@ -21,7 +23,8 @@ def choose_slice_count(config: Config, layout: Layout) -> int:
     if create_rule(config.algorithm).is_coordinate_wise:
         count = site_sizes.total()
     else:
-        count = max(*site_sizes.values(), len(site_sizes))
+        min_owner_values = OWNER_SLICE_VALUES_PER_WORKER * max(Counter(config.worker_sites).values())
+        count = max(*site_sizes.values(), min(len(site_sizes), math.ceil(layout.value_count / min_owner_values)))
     count *= math.ceil(layout.value_count / (count * MAX_SLICE_VALUES))
     return min(count, math.ceil(layout.value_count / MIN_SLICE_VALUES))
 
