@@ -33,7 +33,10 @@ class RoundMeter:
         self._stop = time.monotonic(), time.thread_time()
 
     def record_start(self, round_number, milestones):
-        """The CPU time includes that of the other threads in the whole round, so no background work is hidden."""
+        """The CPU time includes that of the other threads in the whole round, so no background work is hidden.
+
+        With OMP_NUM_THREADS above 1, those include torch's threads during the steps.
+        """
         other_thread_seconds = time.process_time() - time.thread_time()
         if self._stop:
             stopped_at, thread_seconds = self._stop
