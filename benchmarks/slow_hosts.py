@@ -81,10 +81,11 @@ def _repeat_action(action, interval_seconds):
 def _stall_process(cluster, name):
     def stop_briefly():
         cluster.processes[name].send_signal(signal.SIGSTOP)
-        time.sleep(1)
+        time.sleep(0.5)
         cluster.processes[name].send_signal(signal.SIGCONT)
+        time.sleep(0.02)
 
-    return _repeat_action(stop_briefly, 1.02)
+    return _repeat_action(stop_briefly, 0)
 
 
 def _replace_workers(interval_seconds, cluster):
@@ -122,6 +123,7 @@ FAULTS = {
     "slow-aggregator": lambda cluster: cluster.limit_host(f"{cluster.get_other_site()}2", "10mbit"),
     "slow-leader": lambda cluster: cluster.limit_host(cluster.get_host(cluster.get_leader()), "10mbit"),
     "slow-replica": lambda cluster: cluster.limit_host(cluster.get_other_site(), "10mbit"),
+    "slow-etcd-leader": lambda cluster: cluster.limit_host(cluster.get_host(cluster.get_etcd_leader()), "10mbit"),
     "cut-aggregator": _cut_second_host,
     "stalling-aggregator": lambda cluster: _stall_process(cluster, "aggregator-7"),
     "stalling-leader": lambda cluster: _stall_process(cluster, cluster.get_leader()),

@@ -21,6 +21,7 @@ class LinkControl(ctypes.Structure):
     _fields_ = (
         ("bytes_per_second", ctypes.c_double),  # In each direction; 0 for no limit.
         ("cut_names", ctypes.c_char * 256),  # The servers that it cannot call, with spaces between them.
+        ("is_cut_silent", ctypes.c_bool),
     )
 
 
@@ -69,7 +70,7 @@ def install_link_faults(control):
     @contextlib.asynccontextmanager
     async def request_unless_cut(transport, server, *arguments, **options):
         if server in control.cut_names.decode().split():
-            await asyncio.sleep(CONNECT_TIMEOUT_SECONDS)
+            await asyncio.sleep(CONNECT_TIMEOUT_SECONDS if control.is_cut_silent else 0)
             raise UnavailableError(f"{server} is unreachable: the link is cut")
         async with request(transport, server, *arguments, **options) as response:
             yield response

@@ -51,9 +51,11 @@ def limit_links(cluster, names, bytes_per_second=SLOW_BYTES_PER_SECOND):
 
 
 @contextlib.contextmanager
-def cut_links(cluster, name, peers):
+def cut_links(cluster, name, peers, *, is_silent=True):
+    """A call over a silent cut fails at the timeout of its connection, and any other at once."""
     cuts = [(cluster.processes[name].link, peers), *((cluster.processes[peer].link, [name]) for peer in peers)]
     for control, names in cuts:
+        control.is_cut_silent = is_silent
         control.cut_names = " ".join(names).encode()
     yield
     for control, _ in cuts:

@@ -73,6 +73,15 @@ def test_cut_aggregator_is_avoided_until_the_cut_heals(tmp_path):
         assert find_violations(cluster.collect_evidence()) == {}
 
 
+def test_cut_aggregator_is_avoided_although_each_round_fails_only_once_and_early(tmp_path):
+    with FaultCluster(tmp_path, **TWO_PER_SITE | {"workers_per_site": 1}) as cluster:
+        cluster.start_all()
+        with cut_links(cluster, "aggregator-7", ["aggregator-4", "aggregator-5", "aggregator-6"], is_silent=False):
+            wait_until_avoided(cluster, ["aggregator-7"])
+            cluster.wait_until_healthy()
+        assert find_violations(cluster.collect_evidence()) == {}
+
+
 def test_only_aggregator_of_a_site_is_avoided_unless_no_other_is_left(tmp_path):
     with FaultCluster(tmp_path, **ONE_PER_SITE | {"workers_per_site": 1}) as cluster:
         cluster.start_all()

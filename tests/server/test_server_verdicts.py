@@ -87,8 +87,9 @@ def test_slow_link_that_does_not_delay_a_round_is_ignored():
     assert list_slow_names(TWO_PER_SITE, {"d2": 10e6}, Load(LOAD.byte_count, round_seconds=600)) == set()
 
 
-def test_server_that_is_slow_in_only_some_probes_is_kept():
-    factors = itertools.cycle([0.01, 0.01, 1])
+@pytest.mark.parametrize("pattern", [[0.01, 0.01, 1], [0.2] * 6 + [1]])
+def test_server_that_is_slow_in_only_some_probes_is_kept(pattern):
+    factors = itertools.cycle(pattern)
 
     def get_factor(target):
         return next(factors) if target == "aggregator-d2" else 1

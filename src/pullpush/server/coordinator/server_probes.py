@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Iterable, Sequence, Set
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
@@ -14,6 +15,9 @@ from pullpush.transport.client import Transport
 
 CONFIRMATION_COUNT = 2
 """A finding needs this many consecutive measurements that all show it."""
+CLEAR_FACTOR = 20
+UNCLEAR_CONFIRMATION_COUNT = 6
+"""For a server that is less than CLEAR_FACTOR times slower, as a busy one can be for some seconds."""
 
 
 async def probe_server(
@@ -39,20 +43,25 @@ async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], lo
 async def _compare_server(
     transport: Transport, suspect: ServerSpec, rates: dict[ServerSpec, float], suspects: Set[str], load: Load
 ) -> SlowServer | None:
-    """Returns the measurement if `suspect` is slower than a substitute in each of several alternating probes."""
+    """Returns the measurement if the best of several probes of `suspect` is slower than the worst of a substitute."""
     if not (comparison := plan_comparison(suspect, rates, suspects)):
         return None
     witness, substitute = comparison
     is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
-    for _ in range(CONFIRMATION_COUNT):
+    best_rate, worst_rate = 0.0, math.inf
+    for count in range(1, UNCLEAR_CONFIRMATION_COUNT + 1):
         own = await probe_server(transport, witness, suspect, load)
         if not own or (is_borrowing and not is_host_bottleneck(own.rate, own.peak_upload_rate)):
             return None
         other = await probe_server(transport, witness, substitute, load)
-        if not (other and load.is_slower(own.rate, other.rate)):
+        if other is None:
             return None
-        finding = SlowServer(own.rate, substitute.name, other.rate)
-    return finding
+        best_rate, worst_rate = max(best_rate, own.rate), min(worst_rate, other.rate)
+        if not load.is_slower(best_rate, worst_rate):
+            return None
+        if count >= CONFIRMATION_COUNT and CLEAR_FACTOR * best_rate < worst_rate:
+            break
+    return SlowServer(best_rate, substitute.name, worst_rate)
 
 
 async def find_slow_servers(

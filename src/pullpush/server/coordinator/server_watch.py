@@ -16,6 +16,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ServerFindings, SlowServer
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.eligibility import Eligibility
+from pullpush.server.coordinator.exchange import EXCHANGE_SLACK_SECONDS
 from pullpush.server.coordinator.server_probes import check_pairs, find_cuts, find_slow_servers, probe_server
 from pullpush.server.coordinator.server_verdicts import (
     RECOVERED_FACTOR,
@@ -70,6 +71,10 @@ class ServerWatch:
         servers += [server for server in config.get_servers("coordinator") if server.name not in suspects]
         return [server for server in servers if server.name not in self._collector.links.avoided]
 
+    def _list_fast_aggregators(self) -> list[ServerSpec]:
+        slow_servers = self._eligibility.findings.slow_servers
+        return [server for server in self._term.config.get_servers("aggregator") if server.name not in slow_servers]
+
     def _estimate_load(self) -> Load:
         config, run = self._term.config, self._term.run
         worker_bytes = sum(
@@ -115,7 +120,7 @@ class ServerWatch:
         return has_found
 
     async def _watch_attempts(self) -> None:
-        """Looks for cut links after each attempt that has failed late or repeatedly."""
+        """Looks for cut links after each abandoned attempt."""
         collector = self._collector
         checked = 0, 0
         while True:
@@ -123,10 +128,11 @@ class ServerWatch:
                 lambda: collector.abandoned_count and (collector.state.number, collector.abandoned_count) != checked  # noqa: B023
             )
             checked = collector.state.number, collector.abandoned_count
-            if collector.exchange.is_pinned:
-                aggregators = [server for server in self._list_servers() if server.role == "aggregator"]
-                cuts = await find_cuts(self._transport, aggregators)
-                await self._change_findings(lambda old: replace(old, cuts=old.cuts | cuts))  # noqa: B023
+            if not collector.exchange.is_pinned:  # Probably a lost aggregator, so the next attempt goes first.
+                await asyncio.sleep(EXCHANGE_SLACK_SECONDS)
+            # Not only the live ones, since the link to the aggregator that reported the failure may be closed.
+            cuts = await find_cuts(self._transport, self._list_fast_aggregators())
+            await self._change_findings(lambda old: replace(old, cuts=old.cuts | cuts))  # noqa: B023
 
     async def _recheck_findings(self) -> None:
         collector = self._collector
@@ -176,8 +182,8 @@ class ServerWatch:
     def _apply_findings(self) -> None:
         findings, collector = self._eligibility.findings, self._collector
         reasons = {name: _describe_slow_server(finding) for name, finding in findings.slow_servers.items()}
-        aggregators = [server for server in self._term.config.get_servers("aggregator") if server.name not in reasons]
-        cut, has_other_cuts = select_cut_aggregators(aggregators, findings.cuts, self._term.service.spec.site)
+        site = self._term.service.spec.site
+        cut, has_other_cuts = select_cut_aggregators(self._list_fast_aggregators(), findings.cuts, site)
         reasons |= {name: f"cut from {', '.join(peers)}" for name, peers in cut.items()}
         if collector.state.number == self._stalled_round:
             reasons = {}
