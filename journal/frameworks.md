@@ -31,6 +31,7 @@ Now both take their batches from the worker. That needs three of Lightning's loo
 | Lightning | It reads one batch ahead if the loader has no length. | It gets a fetcher that does not. |
 | Lightning | The forward and backward pass run inside `optimizer.step(closure)`. | The worker's gradient clip ran before the gradient existed. It now follows the closure's first call. |
 | Lightning | A checkpoint by steps is saved before the round's commit, and only once for a step. | The last one held a worker's local model. It is written again. |
+| Lightning | The default progress bar and a fractional `val_check_interval` take the epoch's length from the loader. | An infinite length crashed that bar, which the first example had turned off. Both now get the epoch's expected batches. |
 | Lightning | On one device it takes `RANK` for its own rank. | Only worker 0 wrote logs. The callback resets the rank. |
 | Trainer | It fetches all batches of a step at once. | Deciding (`prepare_batch`) and fetching (`take_batch`) are separate calls. |
 | Trainer | No callback hears of an exception. | The wrapper of its epoch closes the worker. |

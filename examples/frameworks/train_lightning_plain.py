@@ -38,7 +38,6 @@ trainer = lightning.Trainer(
     max_epochs=8,
     accumulate_grad_batches=2,
     gradient_clip_val=1.0,
-    enable_progress_bar=False,
 )
 trainer.fit(model, DataLoader(load_train_set(), batch_size=16, shuffle=True), DataLoader(load_test_set(), 2000))
 print_accuracy(model.network)

@@ -41,6 +41,7 @@ class Classifier(lightning.LightningModule):
 
 
 def fit(module, directory, cluster_file, *extra_callbacks, checkpoint=None, loader=None, **options):
+    has_progress_bar = any(isinstance(callback, callbacks.ProgressBar) for callback in extra_callbacks)
     own = LightningCallback(cluster_file, index=0) if cluster_file else LightningCallback()
     options = {
         "max_epochs": 3,
@@ -48,7 +49,12 @@ def fit(module, directory, cluster_file, *extra_callbacks, checkpoint=None, load
         "gradient_clip_val": 1,
         "num_sanity_val_steps": 0,
     } | options
-    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False, "accelerator": "cpu"}
+    quiet = {
+        "logger": False,
+        "enable_progress_bar": has_progress_bar,
+        "enable_model_summary": False,
+        "accelerator": "cpu",
+    }
     trainer = lightning.Trainer(default_root_dir=directory, callbacks=[own, *extra_callbacks], **quiet, **options)
     dataset = TensorDataset(*create_samples(0, 80))  # Five batches, so the accumulation spans two passes.
     trainer.fit(module, loader or DataLoader(dataset, 16, shuffle=True), DataLoader(dataset, 80), ckpt_path=checkpoint)
@@ -127,3 +133,10 @@ def test_weight_averaging_ends_with_the_final_model_on_a_worker_that_starts_afte
         for module in Classifier(), Classifier():
             fit(module, tmp_path, cluster.config.path, callbacks.WeightAveraging())
         assert torch.equal(module.network[0].weight, read_state_dict(cluster)["network.0.weight"])
+
+
+@pytest.mark.parametrize("bar_class", [callbacks.RichProgressBar, callbacks.TQDMProgressBar])
+def test_progress_bar_and_validation_interval_count_the_batches_of_an_epoch(tmp_path, capsys, bar_class):
+    with start_cluster(tmp_path / "run", module := Classifier(), rounds=6, local_steps=10) as cluster:
+        fit(module, tmp_path, cluster.config.path, bar_class(), val_check_interval=0.5)
+    assert "40/4" in "".join(capsys.readouterr()) and len(module.validated_weights) == 6

@@ -136,6 +136,14 @@ def _begin_epoch(trainer: Trainer, worker: Worker) -> None:
     epoch = worker.begin_epoch()
     progress: Any = trainer.fit_loop.epoch_progress.current
     progress.processed = progress.completed = (trainer.max_epochs or 0) if epoch is None else epoch
+    trainer.fit_loop.max_batches = _count_epoch_batches(trainer, worker)  # For the progress bar.
+
+
+def _count_epoch_batches(trainer: Trainer, worker: Worker) -> int:
+    """Returns the batches of the current epoch, unless steps are skipped, repeated or cut short."""
+    run, epoch_count = worker.config.run, trainer.max_epochs or 1
+    first, end = (-(-(trainer.current_epoch + offset) * run.rounds // epoch_count) for offset in range(2))
+    return max(end - first, 1) * run.local_steps * trainer.accumulate_grad_batches
 
 
 def _select_loader(trainer: Trainer, worker: Worker) -> None:
@@ -148,18 +156,22 @@ def _select_loader(trainer: Trainer, worker: Worker) -> None:
 def _run_epoch(run: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
     fetcher.teardown()  # Stops the loader's workers.
     _select_loader(trainer, worker)  # Lightning may have reloaded it.
-    trainer.fit_loop.max_batches = math.inf
-    if trainer.val_check_interval == 1.0 and isinstance(trainer.val_check_interval, float):
-        trainer.val_check_batch = math.inf  # At the end of the epoch.
+    if isinstance(fraction := trainer.val_check_interval, float):  # Infinity stands for the epoch's end.
+        batch_count = max(int(fraction * _count_epoch_batches(trainer, worker)), 1)
+        trainer.val_check_batch = batch_count if fraction < 1 else math.inf
     trainer.fit_loop._data_fetcher = _Fetcher(worker)
     run(trainer.fit_loop._data_fetcher)
 
 
 def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worker, fetcher: Any) -> None:
     """Synchronizes after all hooks of the batch, so that validation and checkpoints at an epoch's end see a commit."""
+    fit_loop = trainer.fit_loop
+    fit_loop.max_batches = max(fit_loop.max_batches, fit_loop.epoch_loop.batch_progress.current.ready + 2)
     advance(fetcher)
     if not worker.prepare_batch():
         trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = True
+        if isinstance(trainer.val_check_interval, float):
+            trainer.val_check_batch = math.inf
     if worker.round is None:
         trainer.should_stop = True
         _replace_last_checkpoints(trainer)
