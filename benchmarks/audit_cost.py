@@ -20,8 +20,8 @@ from harness.resnet import create_resnet50
 from pullpush import Worker
 from pullpush.worker.torch.audited_driver import AuditedDriver
 
-LOCAL_STEPS = 40
-AUDIT_COUNT = 8
+LOCAL_STEPS = 8
+AUDIT_COUNT = 10
 
 
 def time_method(owner: Any, name: str, durations: dict[str, list[float]], clock: Any = time.perf_counter) -> None:
@@ -51,9 +51,11 @@ def train() -> None:
             time_method(worker._local_round, "describe_environment", durations)
             time_method(worker._local_round, "_describe_modes", durations)
         for images, labels in worker.iterate(batches):
+            started_at = time.perf_counter()
             optimizer.zero_grad()
             torch.nn.functional.cross_entropy(model(images), labels).backward()
             optimizer.step()
+            durations["step"].append(time.perf_counter() - started_at)
             if worker.step_count == LOCAL_STEPS and not worker.is_replay:
                 print({name: round(statistics.median(values), 4) for name, values in durations.items()}, flush=True)
 
