@@ -33,12 +33,12 @@ anything is a `StateHolder`, and `CarriedState` is the union of their arrays.
 - A group that the loop adds got its drift correction only from the next round. A fresh process adds it inside the replayed round, so it is now corrected from its first step. That also helps a restarted worker.
 - The optimizer's state is keyed by parameter name, since that group is absent when the state is loaded.
 
-tests/pytorch/test_replay.py replays six rounds of a continuous worker, each in its own process, and compares the upload, the buffers and the next state's hash. The script has two loader workers, augmentation from three generators, dropout, BatchNorm and
-a round that the deadline ends. It runs with SGD, as a warm start, with an added group, and with AdamW, accumulation, a scaler, `channels_last` and a step scheduler.
+A test, which [real audits](auditor.md) have since replaced, replayed six rounds of a continuous worker, each in its own process, and compared the upload, the buffers and the next state's hash. The script had two loader workers, augmentation from three generators, dropout, BatchNorm and
+a round that the deadline ends. It ran with SGD, as a warm start, with an added group, and with AdamW, accumulation, a scaler, `channels_last` and a step scheduler.
 
 ## What is not covered
 
 - State that the loop keeps for itself: counters, non-persistent buffers, an optimizer's plain attributes, and gradients that it does not clear.
-- A restarted worker, and one whose update was far from the aggregate, load a correction from a file. Their state is declared as a reset, but no other process can rebuild it.
+- A restarted worker, and one whose update was far from the aggregate, load a correction from a file. Their state is declared as a reset, but no other process can rebuild it. An audited run therefore [uses no such file](auditor.md).
 - Several scalers are matched in the order in which the garbage collector lists them.
 - Only CPUs were run, with equal library versions and thread counts.
