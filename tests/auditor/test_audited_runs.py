@@ -1,13 +1,20 @@
 """Real workers, servers and auditors: a deviation is convicted, and an honest worker passes whatever happens to it."""
 
+import os
+import re
+import signal
 import sys
+import time
+from functools import partial
 
+import psutil
 import pytest
 import torch
 
 from harness import audited_script
 from harness.audited_runs import start_audited_run
 from pullpush import Worker
+from pullpush.auditor.service import run_auditor
 
 FAULTS = {"step_seconds": 0.004, "pause_rate": 0.02, "pause_seconds": 0.5, "divergence_rate": 0.005}
 DEADLINE = {"worker_count": 3, "quorum": 2, "min_local_steps": 2, "deadline_seconds": 0.15}
@@ -69,3 +76,72 @@ def test_worker_that_differs_from_the_auditor_is_refused(tmp_path):
         run.start_process("worker-1", train_from_checkpoint).join()
         assert "initial state of the optimizer is" in run.read_log("worker-1")
         assert run.client.get_head().round == 0
+
+
+def train_until_round(stop_round):
+    """Logs where each round's state began. In `stop_round` it exits, once the state is stored."""
+    model = audited_script.create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+
+    def log_state(current, state):
+        print(f"round {current.number} continues from {state.resets.first_round}", flush=True)
+
+    worker = Worker(model, optimizer, on_round_start=log_state)
+    for images, labels in worker.iterate(audited_script.create_loader("sgd", worker.index)):
+        if worker.round.number == stop_round:
+            while worker.array_worker.audit.store.list_states()[-1].round < stop_round:
+                time.sleep(0.01)
+            os._exit(0)
+        optimizer.zero_grad()
+        torch.nn.functional.cross_entropy(model(images), labels).backward()
+        optimizer.step()
+
+
+def test_first_restart_continues_from_the_stored_state_and_a_second_one_resets(tmp_path):
+    with start_audited_run(tmp_path, "sgd", worker_count=1) as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_as_auditor))
+        for stop_round in (4, 4):
+            run.start_process("worker-0", partial(train_until_round, stop_round)).join()
+        assert run.read_log("worker-0").splitlines()[-2:] == ["round 4 continues from 1"] * 2
+        run.start_process("worker-0", partial(train_until_round, None))
+        run.wait_until(lambda: "round 5" in run.read_log("worker-0"))
+        assert "round 4 continues from 4" in run.read_log("worker-0")
+        check_honest_run(run, 5)
+
+
+def train_as_auditor(index):
+    train_until_round(None)
+
+
+def test_restarted_worker_sends_the_states_of_its_predecessor(tmp_path):
+    """The auditor gets its first audit after the restart, while the run waits for worker 1."""
+    with start_audited_run(tmp_path, "sgd") as run:
+        auditor = run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_as_auditor))
+        workers = [run.start_process(f"worker-{index}", partial(train_until_round, 30)) for index in range(2)]
+        run.wait_until(lambda: run.records[1:])
+        os.kill(auditor.pid, signal.SIGSTOP)
+        for worker in workers:
+            worker.join()
+        run.start_process("worker-0", partial(train_until_round, None))
+        os.kill(auditor.pid, signal.SIGCONT)
+        run.wait_until(lambda: re.search(r"worker 0, rounds \[28\]: match", run.read_log("auditor-0")))
+
+
+def test_no_replay_outlives_a_killed_auditor(tmp_path):
+    with start_audited_run(tmp_path, [sys.executable, "-c", "import time; time.sleep(600)"]) as run:
+        auditor = psutil.Process(run.start_process("auditor-0").pid)
+        deadline = time.monotonic() + 60
+        while len(descendants := auditor.children(recursive=True)) < 3:
+            assert time.monotonic() < deadline, run.describe_state()
+            time.sleep(0.1)
+        auditor.kill()
+        while any(process.is_running() and process.status() != psutil.STATUS_ZOMBIE for process in descendants):
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+
+
+def test_auditor_and_workers_remove_their_files_at_the_end(tmp_path):
+    with start_audited_run(tmp_path, "function", rounds=6) as run:
+        run.wait_until(lambda: run.processes and all(process.exitcode == 0 for process in run.processes.values()))
+        assert set(run.start_counts.values()) == {1}
+    assert not [*(tmp_path / "data" / "states").iterdir(), *(tmp_path / "data" / "auditors").iterdir()]

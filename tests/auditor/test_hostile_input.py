@@ -32,6 +32,7 @@ from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound
+from pullpush.worker.torch.recording_driver import RecordingDriver
 from pullpush.worker.torch.replay_driver import ReplayDriver
 
 HOST = "worker-2"
@@ -253,6 +254,23 @@ def test_code_that_replays_skip_never_convicts(tmp_path, run_extra_code, outcome
     recorded = RecordedRound(tmp_path, partial(train_with_extra_code, run_extra_code))
     report = recorded.audit(script=partial(train_with_extra_code, lambda model: None))
     assert report.outcome == outcome and detail in report.detail
+
+
+def test_round_without_steps_ends_between_two_accumulations(tmp_path):
+    def stall_in_round_3(index):
+        RecordingDriver._has_enough_steps = lambda driver, step_count: True  # As after the deadline.
+        model = create_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.03)
+        worker = Worker(model, optimizer)
+        for batch_index, images in enumerate(worker.iterate([torch.randn(4, 3, 6, 6)], batches_per_step=3)):
+            if worker.round.number != 3:
+                model(images).square().mean().backward()
+                if batch_index % 3 == 2:
+                    optimizer.step()
+                    optimizer.zero_grad()
+
+    replayed = RecordedRound(tmp_path, stall_in_round_3).recording.rounds[0]
+    assert replayed.contribution.header.steps == 0 and replayed.claim.batch_count % 3 == 0
 
 
 def train_with_forged_momentum(index):
