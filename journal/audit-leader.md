@@ -65,3 +65,24 @@ are those of the current state and of the stored one. Any other stored state, fr
 | The header | 20,000 rate sums are 107 kB in base64, and aiohttp's default limit is 8 kB. Servers now allow 128 kB, within the existing limit on a request's head. |
 
 `tests/faults/test_audits.py` kills the servers around commits, while mock workers delete every state that the protocol lets them delete.
+With 10 workers, two attackers and ten kills, eight seeds gave no violation, no request for a deleted state and no failed audit of an honest worker.
+
+## The state stays in `/prepare`
+
+The plan was to take the rule's state off the commit path. It is 15.8 MB at 256 workers and 161 tensors, with the headers and hashes. Its cost was measured on four cores of one loaded machine, with `benchmarks.sync_round`, 4 workers,
+25M parameters and `/prepare` padded to the state's size. The figures are the median sync time in seconds, of three alternating runs:
+
+| Padding | Loopback | 1 Gbit/s between sites |
+|---|---|---|
+| None | 1.08, 0.80, 0.89 | 1.08, 1.02, 0.96 |
+| 15 MB, as at 256 workers | 0.87, 0.82, 0.88 | 1.36, 1.09, 1.18 |
+| 57 MB, as at 1,000 workers | 1.23, 1.22, 1.19 | 1.83, 1.60, 1.86 |
+
+So it costs about 0.15 s at 256 workers and 0.8 s at 1,000 across sites. It already travels while the aggregators sum, and is written while the replica derives the model. Nothing was changed:
+
+| Option | Why not |
+|---|---|
+| Store it after the commit | A leader that dies in between leaves a committed round without its state. The guarantees promise the same bytes whichever servers restart. For audits it would also drop every pin, and loosen the check of the corrections for 200 rounds. |
+| Send the round's sketches before the commit, and the state after it | It is exact, but the sketches are still 6.6 MB at 256 workers (computed), and a successor would have to run the rule again with the same verdicts. |
+
+The rule and the encoding run in a thread. With 256 mock workers and 161 tensors they took 116 to 171 ms a round there. Only picks and verdicts run on the event loop that renews the lease.
