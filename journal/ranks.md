@@ -47,7 +47,10 @@ averages by an all-to-all, a sum in rank order and an all-gather. That sends the
 
 torchrun starts each rank in its own session, so a rank would survive the SIGKILL with which an auditor ends a replay. Each rank asks the kernel to kill it when its parent dies.
 
+A script that never destroys its process group could abort at exit, when a thread of gloo freed its last tensor: 2 of 24 processes did in a small trial. With the worker destroying its own group when it closes, none of 24 did.
+
 ## Not done
 
 - Only CPUs and gloo have run. `SyncBatchNorm` needs a GPU and bypasses `functional.batch_norm`, so it is refused under the fleet's statistics.
-- The round's start travels through host memory over gloo, 8 bytes a parameter. On the script's own backend it would take milliseconds.
+- The round's start travels through host memory over gloo, 8 bytes a parameter. For 25M parameters that adds 0.09 s of idle time with two ranks and 0.19 s with four. The script's own backend would be faster.
+- The all-reduce after each batch took 0.17 ms with two ranks and 0.6 ms with four at best, and 3 and 6 ms in the median. All were measured on four cores of one heavily loaded machine; an idle one was not available.

@@ -64,6 +64,7 @@ class RankDriver:
         """Needs no other rank, since one may have failed."""
         if self._ranks.is_first:
             self.driver.close()
+        self._ranks.close()
 
     def _run_on_first(self, function: Callable[[], object]) -> None:
         if not self._ranks.is_first:

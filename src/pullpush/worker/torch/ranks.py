@@ -1,5 +1,6 @@
 """The processes that form one worker: the DDP ranks of a machine. Rank 0 takes every decision. See journal/ranks.md."""
 
+import contextlib
 from collections.abc import Callable, Mapping
 from datetime import timedelta
 from typing import Any, TypeVar, cast
@@ -73,6 +74,9 @@ class Ranks:
     def broadcast_arrays(self, *arrays: Array) -> None:
         """Overwrites flat arrays with those of rank 0."""
 
+    def close(self) -> None:
+        """Needs no other rank, and can be called again."""
+
 
 class RankGroup(Ranks):
     """All ranks of the default process group. Decisions travel over gloo, so that no device waits for them."""
@@ -127,6 +131,12 @@ class RankGroup(Ranks):
         for array in arrays:
             if array.size:
                 distributed.broadcast(torch.from_numpy(array), 0, self._group)
+
+    def close(self) -> None:
+        # A thread of gloo that frees its last tensor while the interpreter exits aborts the process.
+        if (group := vars(self).pop("_group", None)) and distributed.is_initialized():
+            with contextlib.suppress(ValueError):  # The script has destroyed it, and started another.
+                distributed.destroy_process_group(group)
 
     def _broadcast_object(self, value: object) -> Any:
         values = [value]
