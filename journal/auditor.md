@@ -43,8 +43,8 @@ A state could also set options of the optimizer's groups, since Prodigy keeps it
 
 ## The self-test
 
-One process trains 11 steps, 12 steps, a full round, and a round after a reset. Fresh processes repeat the last two. Three full rounds would align a counter whose period divides H, and an early deadline would then convict; 23 is prime.
-The fourth round shows that a reset in a used process equals a new process.
+One process trains 9 steps, 7 steps that it takes back as after a missed round, 7 more, a full round, and a round after a reset. Fresh processes repeat the last two. Three full rounds would align a counter whose period divides H, and an early deadline would then convict; 23 is prime.
+The fourth round shows that a reset in a used process equals a new process. Without the missed round, a sampler that counts its own epochs passed.
 
 ## What convicted honest workers, or would have
 

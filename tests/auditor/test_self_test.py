@@ -25,6 +25,19 @@ class Stream(IterableDataset):
         return iter(AugmentedImages(0))
 
 
+class CountingSampler:
+    """A missed round opens its epoch again, which it counts as another."""
+
+    epoch = 0
+
+    def __len__(self):
+        return 64
+
+    def __iter__(self):
+        self.epoch += 1
+        return iter(np.random.default_rng(self.epoch).permutation(64).tolist())
+
+
 def train_with_flaw(flaw, index):
     model = create_model()
     optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
@@ -32,6 +45,8 @@ def train_with_flaw(flaw, index):
     if flaw == "shard order":
         dataset.labels = np.random.default_rng().permutation(dataset.labels)
     loader = DataLoader(Stream() if flaw == "stream" else dataset, 16)
+    if flaw == "counting sampler":
+        loader = DataLoader(dataset, 16, sampler=CountingSampler())
     scaler = torch.amp.GradScaler("cpu", enabled=False)
     worker = Worker(model, optimizer)
     for batch_index, (images, labels) in enumerate(worker.iterate(loader, allow_repeats=flaw == "allow_repeats")):
@@ -62,6 +77,7 @@ def train_with_flaw(flaw, index):
         ("generator", "round 3 differs in: update"),
         ("shard order", "round 3 differs in: update.*first batch"),
         ("local rank", "first batch was not the auditor's.*LOCAL_RANK"),
+        ("counting sampler", "first batch was not the auditor's"),
         ("allow_repeats", "allow_repeats=True"),
         ("stream", r"create_batches\(start_step\)"),
         ("accumulation", "batches_per_step=2"),

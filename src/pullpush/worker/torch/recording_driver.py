@@ -16,18 +16,20 @@ from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.messages import ContributionHeader
 from pullpush.worker.audit.offline_worker import OfflineWorker
 from pullpush.worker.audit.replay_files import Recording, ReplayedRound
+from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound, LocalWork
 from pullpush.worker.torch.replay_driver import OfflineDriver
 from pullpush.worker.torch.round_driver import RoundHooks
 
+_MISSED_ROUND = 2
 _FULL_ROUND = 3
 _RESET_ROUND = 4
-_SHORT_STEP_COUNTS = {1: 11, 2: 12, _RESET_ROUND: 5}
-"""A prime number of steps precedes the full round, so a period in the loop has another phase than in a replay."""
+_SHORT_STEP_COUNTS = {1: 9, _MISSED_ROUND: 7, _RESET_ROUND: 5}
+"""23 steps precede the full round. That is prime, so a period in the loop has another phase than in a replay."""
 
 
 class RecordingDriver(OfflineDriver):
-    """Round 3 continues from two others, and round 4 from a reset. Each aggregate is half of the worker's update."""
+    """Round 2 is taken back once, round 3 continues, and round 4 follows a reset. An aggregate is half the update."""
 
     def __init__(self, array_worker: OfflineWorker, local_round: LocalRound, hooks: RoundHooks) -> None:
         super().__init__(array_worker, local_round, hooks)
@@ -35,6 +37,7 @@ class RecordingDriver(OfflineDriver):
         self._state_hash = ""
         self._started_at = self._round_seconds = 0.0
         self._batch_count_divisor = 0
+        self._rollback_state: CarriedState | None = None
         self._group_keys: tuple[str, ...] = ()
 
     def begin_round(self) -> None:
@@ -47,6 +50,11 @@ class RecordingDriver(OfflineDriver):
             state = local_round.export_state(current, copy=False)
             state.save_file(worker.inputs.get_state_path(_FULL_ROUND))
             self._state_hash = state.compute_hash()
+        elif self._rollback_state:
+            local_round.import_state(self._rollback_state)
+            self._rollback_state = None
+        elif current.number == _MISSED_ROUND:
+            self._rollback_state = local_round.export_state(current).drop_offset()
         elif current.number in (1, _RESET_ROUND):
             self._state_hash = local_round.reset_state()
         self._started_at = time.monotonic()
@@ -66,6 +74,8 @@ class RecordingDriver(OfflineDriver):
         parent = worker.parent
         work = self._finish_steps()
         upload = self._local_round.encode_upload(work)
+        if self._rollback_state:
+            return
         contribution = self._create_contribution(work, upload)
         aggregate = [self._create_aggregate(index, payload) for index, payload in enumerate(upload)]
         schedule_round = min(parent.round + 1, worker.config.run.rounds - 1)
