@@ -19,11 +19,15 @@ DOCUMENT = ClusterFile(
 )
 HOSTS = "--servers", "a=server", "--workers", "a=gpu", "--rounds", 3
 GPU_SCRIPT = """
-import pullpush, torch
+import os, pullpush, torch
+if "TORCHELASTIC_RUN_ID" in os.environ:
+    torch.distributed.init_process_group("nccl")
 torch.manual_seed(0)
 torch.cuda.set_device(0)
 model = torch.nn.Sequential(torch.nn.Linear(3, 2, device="cuda:0"), torch.nn.Linear(2, 1).cuda(), torch.nn.ReLU())
 model.to(torch.device("cuda", 0)).to(0)
+if "TORCHELASTIC_RUN_ID" in os.environ:
+    model = torch.nn.parallel.DistributedDataParallel(model, device_ids=[0])
 pullpush.Worker(model, torch.optim.SGD(model.parameters(), lr=0.1))
 """
 
@@ -73,12 +77,16 @@ def test_run_trains_with_a_setting_and_resumes_only_with_the_same(tmp_path):
     with Client(tmp_path / "cluster.toml") as client:
         assert client.get_manifest().settings["algorithm.push"] == 0.1
     assert "--set algorithm.push = '0.1'" in run_pullpush(*options, "--", *SCRIPT, expected_code=2).stderr
+    arguments = "--quorum", 1, "--set", "run.quorum=2", "--", *SCRIPT
+    assert "repeats --quorum" in run_pullpush(*options, *arguments, expected_code=2).stderr
     assert "derives" in run_pullpush(*options, "--set", "workers.0.count=3", "--", *SCRIPT, expected_code=2).stderr
 
 
 @pytest.mark.skipif(torch.cuda.is_available(), reason="the script would use the GPU")
-def test_init_takes_the_model_of_a_gpu_script_on_the_cpu(tmp_path):
-    run_pullpush("init", tmp_path, *HOSTS, "--", sys.executable, "-c", GPU_SCRIPT)
+@pytest.mark.parametrize("wrapper", [[], ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]])
+def test_init_takes_the_model_of_a_gpu_script_on_the_cpu(tmp_path, wrapper):
+    (tmp_path / "train.py").write_text(GPU_SCRIPT)
+    run_pullpush("init", tmp_path, *HOSTS, "--", sys.executable, *wrapper, tmp_path / "train.py")
     torch.manual_seed(0)
     expected = torch.nn.Linear(3, 2).weight.detach().numpy()
     assert (load_model(tmp_path / "initial.safetensors")[0]["0.weight"] == expected).all()

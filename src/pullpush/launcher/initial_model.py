@@ -27,7 +27,14 @@ ModelWriter = Callable[[Config], None]
 """Writes `run.initial_model`."""
 
 _NOTICE_SECONDS = 20.0
-_NO_GPU_PATTERN = re.compile(r"not compiled with CUDA|no NVIDIA driver|No CUDA GPUs|_cuda_setDevice|on a CUDA device")
+_NO_GPU_PATTERN = re.compile(
+    "not compiled with CUDA|no NVIDIA driver|No CUDA GPUs|_cuda_setDevice|on a CUDA device|have NCCL built in"
+    "|no GPUs found|Cuda is not available|No supported gpu backend|CUDAAccelerator|without ATen_cuda"
+)
+_NO_GPU_ADVICE = (
+    "Use a host with a GPU; or a variant of the training command that builds the same model on the CPU; or, with "
+    "`init`, an export as --initial-model and no command"
+)
 _PROCESS_GROUP_ADVICE = (
     "it starts a torch.distributed process group, but WORLD_SIZE and RANK describe workers that train independently; "
     "import pullpush before init_process_group, which gives each worker a group of its own, or start it with torchrun"
@@ -151,7 +158,9 @@ def _capture_model(
             if cause := process.read_config_error():
                 problem = f"{problem}: ConfigError: {cause}"
             log_tail = process.read_log_tail()
-            if CPU_VARIABLE not in environment and _NO_GPU_PATTERN.search(log_tail):
+            if CPU_VARIABLE in environment:
+                problem = f"{problem}, also with its CUDA tensors on the CPU. {_NO_GPU_ADVICE}"
+            elif _NO_GPU_PATTERN.search(process.read_log_tail(line_count=200)):  # torchrun appends a long summary.
                 print("The script needs a GPU, so its initial model is built on the CPU instead", file=sys.stderr)
                 return _capture_model(config, command, {**environment, CPU_VARIABLE: "1"})
             if "env:// rendezvous" in log_tail:

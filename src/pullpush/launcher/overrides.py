@@ -33,6 +33,14 @@ def parse_overrides(texts: Iterable[str] | None) -> dict[str, str]:
     return overrides
 
 
+def check_repeated_options(overrides: Overrides, options: object) -> None:
+    """Raises ConfigError if an attribute of `options` with the name of a key that is set is not None."""
+    for key in overrides:
+        table_name, _, field = key.partition(".")
+        if table_name in ("run", "algorithm") and getattr(options, field, None) is not None:
+            raise ConfigError(f"--set {key} repeats --{field.replace('_', '-')}; give only one of them")
+
+
 def apply_overrides(document: ClusterFile, overrides: Overrides) -> ClusterFile:
     """Returns `document` with the values set, in their order. Raises ConfigError, naming the key, for a bad one."""
     for key, text in overrides.items():

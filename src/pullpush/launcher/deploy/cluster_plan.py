@@ -34,7 +34,7 @@ from pullpush.launcher.auditors import check_auditors, select_rule
 from pullpush.launcher.deploy.bundles import BUNDLES_DIRECTORY_NAME, RUN_ID_FILE_NAME, is_bundle_file
 from pullpush.launcher.deploy.revocations import find_revoked_hosts, update_revocation_records
 from pullpush.launcher.finish_by import is_time_of_day, parse_finish_by
-from pullpush.launcher.overrides import Overrides, apply_overrides
+from pullpush.launcher.overrides import Overrides, apply_overrides, check_repeated_options
 from pullpush.launcher.topology import plan_servers
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster_changes import count_usable_indices
@@ -65,6 +65,9 @@ class ClusterPlan:
     spares: Sequence[str] | None = None
     auditors: Sequence[str] | None = None
     overrides: Overrides | None = None
+
+    def __post_init__(self) -> None:
+        check_repeated_options(self.overrides or {}, self)
 
     def write_or_load(self, path: Path) -> Config:
         """Writes the file if it is missing. The options must agree with an existing file."""

@@ -21,7 +21,7 @@ from pullpush.launcher.finish_by import parse_finish_by
 from pullpush.launcher.local.default_directory import select_default_directory
 from pullpush.launcher.local.launch_record import LaunchRecord
 from pullpush.launcher.local.local_cluster import LocalCluster, plan_spares
-from pullpush.launcher.overrides import Overrides
+from pullpush.launcher.overrides import Overrides, check_repeated_options
 from pullpush.transport.certificate_authority import create_credentials
 
 _PLANNED_KEY_PATTERN = r"run\.(rounds|local_steps|seed)|algorithm\.rule|workers\..*\.(host|site|count)|.*\.(host|name)"
@@ -59,6 +59,7 @@ class LocalOptions:
         for key in self.overrides:
             if re.fullmatch(_PLANNED_KEY_PATTERN, key):
                 raise ConfigError(f"--set {key}: `{self.command_name}` derives that key from its other options")
+        check_repeated_options(self.overrides, self)
         try:
             msgspec.json.encode([self.fixed_options, self.finish_by])
         except UnicodeEncodeError as error:

@@ -18,6 +18,12 @@ ProcessFactory = Callable[[int, str], ManagedProcess]
 """Returns the process of a worker index on a host, not yet started."""
 
 
+def _print_failure(message: str) -> None:
+    """Leaves out the traceback of a worker that the run has refused, which says nothing more than its last line."""
+    _, separator, cause = message.rpartition("\n")[2].partition("RunFailedError: ")
+    print_message(f"{message.splitlines()[0]}: {cause}" if separator else message)
+
+
 class LocalWorkers:
     """`processes` is one per worker, or a single one that runs them all, or none if the run has finished."""
 
@@ -45,7 +51,7 @@ class LocalWorkers:
         # Only a commit shows that failures are not a loop: a script may crash at the end of every long round.
         self.supervisor = Supervisor(
             processes,
-            print_message,
+            _print_failure,
             stable_seconds=math.inf,
             should_restart=self._should_restart,
             on_failure=self._check_config_error,

@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
+from torch import distributed
+from torch.nn.parallel import DistributedDataParallel
 from torch.overrides import TorchFunctionMode
 
 
@@ -31,3 +33,15 @@ def redirect_cuda() -> None:
     _CpuMode().__enter__()  # type: ignore[no-untyped-call]
     torch.cuda.set_device = lambda device: None
     torch.serialization.register_package(0, lambda _: None, lambda storage, _: storage)  # For `torch.load`.
+    create_group, wrap_module = distributed.init_process_group, DistributedDataParallel.__init__
+
+    def create_gloo_group(backend: object = None, *arguments: Any, device_id: object = None, **options: Any) -> None:
+        create_group("gloo", *arguments, **options)
+
+    def wrap_on_cpu(
+        self: Any, module: Any, device_ids: object = None, output_device: object = None, **options: Any
+    ) -> None:
+        wrap_module(self, module, **options)
+
+    setattr(distributed, "init_process_group", create_gloo_group)  # noqa: B010
+    setattr(DistributedDataParallel, "__init__", wrap_on_cpu)  # noqa: B010
