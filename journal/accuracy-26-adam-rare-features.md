@@ -53,3 +53,21 @@ tensor's, repairs that, but takes dense columns beside one-hot ones for large. I
 | 400 one-hot columns of noise | 78.8 | 73.5 | 66.1 |
 
 **Test.** tests/pytorch/test_rare_features.py, with expected failures for the MLP and for the large column.
+
+## Deeper models, from 0.4.0
+
+New large runs get `second_moment = "feature"`. It is a new value so that stored runs, which have `"tensor"`, train as before. If an input layer has a rare feature, each of its features keeps its own mean.
+Input layers are the embeddings and a first `nn.Linear`. Dense inputs of similar scales have no rare feature, so the built-in tasks should train as under `"tensor"`; the simulator's kernels assume that.
+
+Simulated with plain averaging of 4 workers, 20 x 40, AdamW, 2,000 words with Zipf frequencies, as means of three seeds. Skewed workers have 90% of their samples in two of eight classes.
+
+| Second moment of the input layer | MLP, IID | MLP, skewed | `EmbeddingBag`, IID | `EmbeddingBag`, skewed |
+|---|--:|--:|--:|--:|
+| `"element"` in every layer | 90.8 | 88.3 | 84.8 | 48.1 |
+| `"tensor"` | 88.7 | 85.4 | 77.6 | 72.6 |
+| The linear model's rule: rare features keep their own mean | 89.3 | 86.6 | 80.0 | 79.2 |
+| Rare and very frequent features do | 89.4 | 87.4 | 81.0 | 77.2 |
+| **Every feature does** | 90.4 | 88.5 | 83.7 | 80.5 |
+
+I first reused the linear model's rule, and it recovered only a third of the loss. The linear model keeps it, since its input layer is also its output layer, where a mean per feature costs up to 9 points under skew.
+IID runs remain 0.4 and 1.1 below `"element"`. The large column of a linear model is still open.

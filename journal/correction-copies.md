@@ -61,3 +61,23 @@ the run's own oscillation, so no better hand-over removes it. It needs an outer 
   and then leave; its replacement then deviates until the correction has decayed, which is no more than that index could do before.
 - The upload does not wait in the contributions' queue, so a slow disk cannot make a worker late. It opens a second connection only if the two overlap.
 - A downloaded correction is loaded once on each host, like a local file, since a correction on which the script crashes would end every restart (HANG-94).
+
+## The remainder comes from the plain loss (ACCURACY-61)
+
+The sorted cases above train with plain cross-entropy. Here the five holders of five classes are replaced after round 100 of 300, at a constant rate. Figures are means of seeds 1, 2, 3 and 6.
+
+| Loss and settings | The undisturbed run's next 8 commits: mean; lowest | The most that the replacement costs |
+|---|--:|--:|
+| **Adjusted loss, the defaults** | 78.2; 77.9 | 0.6 |
+| The same with the preconditioner | 81.2; 81.0 | 0.4 |
+| Adjusted loss, plain averaging | 73.7; 73.4 | 0.1 |
+| Plain loss, plain averaging | 71.5; 70.3 | 0.2 |
+| **Plain loss, the defaults** | 69.4; 63.5 | 3.4 |
+| No drift correction; a drift gain of 0.1 | 71.9; 69.9 and 72.6; 69.4 | 8.0 and 5.2 |
+| An outer gain of 3 | 71.1; 63.9 | 9.7 |
+| An outer rate of 1, with more momentum | 64.9; 57.7 | 3.0 |
+| A pull of 1 | 68.3; 62.3 | 4.3 |
+| The preconditioner | 70.0; 61.7 | 5.0 |
+
+I expected the offset or the drift correction to be the cause, and no setting of either helped. With the plain loss, any outer momentum oscillates on these shards, and a replacement only changes the phase. Those commits are then
+worse than plain averaging's, until the learning rate decays. With the adjusted loss, the run is stable and 4.5 points above plain averaging. So the id stays open for sorted shards without `AdjustedLoss`.

@@ -2,7 +2,7 @@
 
 Single-process simulations on tuning seeds (0 to 5), with the plain mean and no encoding. "Plain averaging" is the same
 script with rate 1, no momentum, no drift correction, no offset and Adam unchanged. The gain G is `rate / (1 - momentum)`.
-N is the worker count, R the round count, and a size is written R x H. The result is `algorithm/defaults.py`.
+N is the worker count, R the round count, and a size is written R x H. The result is `algorithm/defaults.py`; [short-rounds.md](short-rounds.md) has since replaced the limit in H.
 
 ## Problem
 

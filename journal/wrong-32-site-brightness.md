@@ -120,3 +120,19 @@ tests/pytorch/test_batch_norm_large_means.py covers one class per worker. The fi
 
 - Shards that are 30 deviations apart end at 40.6 to 48.1% over the sketch seeds 0 to 39, against 43.0% with plain BatchNorm. Seed 13 is more than 2 points below.
 - The committed variance still lacks the variance between workers.
+
+## Repeated on 0.4.0 (open)
+
+The earlier random runs were not kept as code, so `python -m benchmarks.uncentered_inputs 0 80` draws new ones from similar ranges: 16 to 256 features with a mean of 2 to 100 deviations, 1 to 3 hidden layers,
+2 to 6 workers, five kinds of shards, SGD and AdamW, 20 x 40. They have no restarts. They were measured on one machine, with real servers and the rule `mean`.
+
+| 80 runs | Mean final accuracy | Mean over the middle half |
+|---|--:|--:|
+| `batch_norm = "local"` | 53.4 | 48.1 |
+| The default | 64.2 | 51.4 |
+
+None diverged or was refused. **Two end more than 2 points below plain BatchNorm**: seed 5 by 10, and seed 39 by 5. In four, some commit after the fourth is over 40 points below. All of those have AdamW and skewed labels,
+and all but one a mean of 3 to 7. The probable cause is that the mean is too small for the layer to count as off-center, while Adam moves all weights along it at once: by the rate times the feature count times the mean, which is 1.7 per step on seed 5.
+
+No threshold was moved, since each earlier move traded these runs against those with one class per worker, which now gain up to 52 points. Standardized inputs avoid the fault. The cure would be to remove the fleet's input mean from the first layer's gradient, which needs that mean on every worker.
+Seed 5 is the expected failure in benchmarks/tests/test_uncentered_inputs.py.

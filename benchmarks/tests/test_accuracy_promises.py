@@ -4,6 +4,7 @@ import functools
 
 import numpy as np
 import pytest
+import torch
 from threadpoolctl import threadpool_limits
 
 from benchmarks.battery import SCENARIOS
@@ -13,6 +14,7 @@ from benchmarks.simulation.cluster import Simulation
 from benchmarks.simulation.problem import Scenario, create_problem
 from benchmarks.sweep import run_once
 from harness.sketch_fleet import Fleet
+from pullpush.algorithm.adjusted_loss import STRENGTH
 from pullpush.algorithm.settings import AlgorithmSettings
 
 SMALL_RUN = {"worker_count": 20, "round_count": 100, "local_steps": 100}
@@ -140,9 +142,12 @@ def test_workers_on_replaced_hosts_do_not_lower_the_accuracy():
         assert continue_run(simulation, range(5), {}).min() < accuracy - 10
 
 
-@mark_known_issue("ACCURACY-61: on shards sorted by class, a restart's lost offset and momentum disturb the outer step")
-def test_replacing_all_holders_of_some_classes_costs_at_most_two_points():
-    options = {"round_count": 300, "class_group_count": 4, "adjustment_strength": 0.0, "is_rate_constant": True}
+@pytest.mark.parametrize(
+    "strength",
+    [STRENGTH, pytest.param(0.0, marks=mark_known_issue("ACCURACY-61: with a plain loss, the outer step oscillates"))],
+)
+def test_replacing_all_holders_of_some_classes_costs_at_most_two_points(strength):
+    options = {"round_count": 300, "class_group_count": 4, "adjustment_strength": strength, "is_rate_constant": True}
     with threadpool_limits(1):
         simulation, copies = train_with_copies(Scenario(**SMALL_RUN | options, seed=6), 100)
         assert (continue_run(simulation, [], {}) - continue_run(simulation, range(5), copies)).max() < 2
@@ -157,6 +162,11 @@ def test_alternating_updates_lose_their_weight():
         sketches[:2] = sign * direction
         result = fleet.compute_weights(sketches + 0.3 * direction[:, ::-1])
     assert result.weight_fractions[:2].max() < 0.5
+
+
+@pytest.mark.skipif(torch.__version__ < "2.6", reason="input_shape needs torch.compiler.set_stance")
+def test_preconditioner_gains_five_points_with_two_classes_per_worker():
+    assert measure_accuracy(class_group_count=10, has_input_shape=True) > measure_accuracy(class_group_count=10) + 5
 
 
 @mark_known_issue("ACCURACY-10: two classes per worker end far behind synchronization")

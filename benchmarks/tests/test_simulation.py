@@ -108,7 +108,13 @@ def test_kernels_match_pytorch(tmp_path, monkeypatch, name, second_moment, is_fl
 
 @pytest.mark.parametrize(
     ("name", "bits", "input_shape", "tolerance"),
-    [("mlp", {}, None, 0.05), ("cnn", FLOAT32, None, 0.01), ("cnn", FLOAT32, (3, 8, 8), 0.01)],
+    [
+        ("mlp", {}, None, 0.05),
+        ("cnn", FLOAT32, None, 0.01),
+        pytest.param(
+            "cnn", FLOAT32, (3, 8, 8), 0.01, marks=pytest.mark.skipif(torch.__version__ < "2.6", reason="set_stance")
+        ),
+    ],
 )
 def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, input_shape, tolerance):
     """Both see the same batches. With the default encodings, they differ by their dither."""
