@@ -29,3 +29,15 @@ Each is a short search over settings and constants, in single simulations of tha
 | ACCURACY-14 | 96%, against 2% | The test of single rounds: 96%. No margins on the bias: 95%. The tightest tensor limits: 95%. A limit on each worker's sum of unit deviations: 96%. The rule `median`: 84%, at 19 points of accuracy. |
 
 The damping of ACCURACY-1 also lowers an `outer_rate` that is set too high. Seeds 0 to 9, 23, 24, 26, 32 and 34 were used to tune the current rule, and 35 to 40 and 9101 to 9103 to report it.
+
+## Three tests that passed on one lucky run
+
+The fitted quantizer of 0.4.0 made three tests fail, and one expected failure pass. It is not the cause: each had pinned a single run of a chaotic system. These runs use the rule `spectral`.
+
+| Test | Before the new quantizer | With it | Now |
+|---|---|---|---|
+| A shard with 67% of the data flips labels (ACCURACY-8); its absence gives 53% | 51% at the test's rate, and 7% to 8% at four rates within 0.004% of it | 7% to 8% at all five | An expected failure over three rates |
+| Honest workers with two classes and a plain loss keep half of their weight after round 100 (ACCURACY-50) | On 1 of seeds 0 to 3 | On 1 of 4 | An expected failure over four seeds |
+| Replaced workers with copies cost at most 1 or 2 points, with a plain loss (ACCURACY-17, 61) | On 2 of 4 | On 2 of 4 | The same limits on three seeds: passing with the adjusted loss, and an expected failure without. Another test keeps the copies' gain of 10 points. |
+
+So the first two faults had never been fixed, and the worst loss of ACCURACY-8 is 45 points. The audited rule is their intended answer.

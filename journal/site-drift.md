@@ -2,7 +2,7 @@
 
 Single-process simulations on tuning seeds. Unless stated: `cnn`, 64 workers, 1,500 x 100, the plain mean, no encoding or offset,
 BatchNorm frozen from round 1, learning rate 0.01, weight decay 2e-4, momentum 0.95, drift 0.15 / 0.97. Two runs of one seed differ
-by about 0.4 points, and seeds by more, so compare only within a column. **Nothing here is in the product.**
+by about 0.4 points, and seeds by more, so compare only within a column. The damping has since become [the preconditioner](input-preconditioner.md); nothing else here is in the product.
 
 ## Problem
 

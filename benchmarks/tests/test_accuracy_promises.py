@@ -69,10 +69,13 @@ def test_dominant_shard_that_reverses_its_updates_mid_run_does_not_destroy_the_m
     assert measure_accuracy(attack="flip-update", **options) > measure_accuracy(attack="absent", **options) - 25
 
 
+@mark_known_issue("ACCURACY-8: a dominant shard that flips labels regains its weight in most runs")
 def test_dominant_shard_with_persistent_deviations_does_not_regain_its_weight():
     """ACCURACY-8. This is the attack of `pullpush demo`, from a shard with 67% of the data."""
     expected = measure_accuracy(attack="absent", seed=3, **LARGEST_SHARDS)
-    assert measure_accuracy(attack="label-flip", is_uncorrected=True, seed=3, **LARGEST_SHARDS) > expected - 6
+    options = LARGEST_SHARDS | {"attack": "label-flip", "is_uncorrected": True, "seed": 3}
+    for learning_rate in (0.025, 0.0250001, 0.0250002):  # The outcome depends on rounding.
+        assert measure_accuracy(learning_rate=learning_rate, **options) > expected - 6
 
 
 def test_largest_shards_that_copy_an_outlier_do_not_destroy_the_model_in_the_first_rounds():
@@ -131,25 +134,44 @@ def test_attackers_with_the_largest_shards_cost_no_more_than_their_absence():
     assert measure_accuracy(attack="shift-constant", strength=0.1, **LARGEST_SHARDS) > expected - 2
 
 
-def test_workers_on_replaced_hosts_do_not_lower_the_accuracy():
-    """ACCURACY-17"""
-    options = {"round_count": 40, "class_group_count": 4, "adjustment_strength": 0.0, "is_rate_constant": True}
-    with threadpool_limits(1):
-        simulation, copies = train_with_copies(Scenario(**SMALL_RUN | options), 30)
-        accuracy = simulation.evaluate()["accuracy"]
-        assert continue_run(simulation, range(20), copies)[:6].min() > accuracy - 1
-        assert continue_run(simulation, range(5), copies).min() > accuracy - 2
-        assert continue_run(simulation, range(5), {}).min() < accuracy - 10
+@functools.cache
+def train_on_sorted_shards(strength, seed, round_count, replaced_after):
+    options = {"round_count": round_count, "class_group_count": 4, "is_rate_constant": True, "seed": seed}
+    return train_with_copies(Scenario(**SMALL_RUN | options, adjustment_strength=strength), replaced_after)
 
 
-@pytest.mark.parametrize(
+with_each_loss = pytest.mark.parametrize(
     "strength",
     [STRENGTH, pytest.param(0.0, marks=mark_known_issue("ACCURACY-61: with a plain loss, the outer step oscillates"))],
 )
+
+
+@with_each_loss
+@threadpool_limits.wrap(1)
+def test_workers_on_replaced_hosts_do_not_lower_the_accuracy(strength):
+    """ACCURACY-17"""
+    for seed in range(3):
+        simulation, copies = train_on_sorted_shards(strength, seed, 40, 30)
+        accuracy = simulation.evaluate()["accuracy"]
+        assert continue_run(simulation, range(20), copies)[:6].min() > accuracy - 1
+        assert continue_run(simulation, range(5), copies).min() > accuracy - 2
+
+
+@threadpool_limits.wrap(1)
+def test_copies_of_the_corrections_save_ten_points_with_a_plain_loss():
+    """ACCURACY-17"""
+    gains = []
+    for seed in range(4):
+        simulation, copies = train_on_sorted_shards(0.0, seed, 40, 30)
+        gains.append(continue_run(simulation, range(5), copies).min() - continue_run(simulation, range(5), {}).min())
+    assert np.mean(gains) > 10
+
+
+@with_each_loss
+@threadpool_limits.wrap(1)
 def test_replacing_all_holders_of_some_classes_costs_at_most_two_points(strength):
-    options = {"round_count": 300, "class_group_count": 4, "adjustment_strength": strength, "is_rate_constant": True}
-    with threadpool_limits(1):
-        simulation, copies = train_with_copies(Scenario(**SMALL_RUN | options, seed=6), 100)
+    for seed in (6, 1, 2, 3):
+        simulation, copies = train_on_sorted_shards(strength, seed, 300, 100)
         assert (continue_run(simulation, [], {}) - continue_run(simulation, range(5), copies)).max() < 2
 
 
@@ -248,10 +270,12 @@ def test_shards_sorted_into_clusters_of_mixed_sizes_are_learned_as_under_the_mea
     assert measure_accuracy(**options) > measure_accuracy(rule="mean", **options) - 2
 
 
+@mark_known_issue("ACCURACY-50: on most seeds, an honest worker with two classes and a plain loss loses its weight")
+@threadpool_limits.wrap(1)
 def test_honest_worker_with_a_sorted_shard_is_not_taken_for_an_opponent_after_round_100():
-    """ACCURACY-50"""
-    simulation = Simulation(Scenario(class_group_count=10, **SMALL_RUN | SORTED_SHARDS), AlgorithmSettings())
-    with threadpool_limits(1):
+    for seed in range(4):
+        scenario = Scenario(class_group_count=10, seed=seed, **SMALL_RUN | SORTED_SHARDS)
+        simulation = Simulation(scenario, AlgorithmSettings())
         for _ in range(150):
             simulation.run_round()
             assert simulation.round_number <= 100 or simulation.weight_fractions.min() > 0.5

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 from prometheus_client.parser import text_string_to_metric_families
 
 import pullpush
@@ -29,9 +30,11 @@ def run_shell_snippets(page, directory):
 
 
 def test_training_script_page(tmp_path):
-    script, adjusted_loss = read_snippets("training-script.md", "python")
+    (script,) = read_snippets("training-script.md", "python")
     assert read_snippets("../README.md", "python")[0] in script
-    (tmp_path / "train.py").write_text(script.replace("optimizer = ", adjusted_loss + "optimizer = ", 1))
+    (tmp_path / "train.py").write_text(
+        script.replace("inputs.shape[1:]", "None") if torch.__version__ < "2.6" else script
+    )
     assert "10 rounds" in run_shell_snippets("training-script.md", tmp_path)
     inputs = np.random.default_rng(0).normal(size=(1000, 8))
     with pullpush.Client(tmp_path / "trial" / "cluster.toml") as client:
