@@ -165,6 +165,8 @@ class Transport:
         idle_seconds: float | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Posts `body` and yields the response. `idle_seconds` bounds each wait for data from the server."""
+        if self._session.closed:  # A background task may outlive the call that has started it.
+            raise UnavailableError(f"the connections were closed before a request to {server}")
         data: bytes | memoryview | AsyncIterator[memoryview]
         if len(body) <= CHUNK_SIZE and not isinstance(body, Stream):
             data = body if isinstance(body, bytes) else body.data
