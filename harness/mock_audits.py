@@ -105,7 +105,7 @@ class MockWorker:
 
 
 class MockAuditor:
-    """Polls only when told to, so it is absent after ABSENCE_SECONDS without a call."""
+    """Takes and reports audits only when told to."""
 
     def __init__(self, fleet, name):
         self.fleet = fleet
@@ -207,8 +207,10 @@ class MockFleet:
         self._thread.run(gather_all(worker.contribute(self._slicing) for worker in workers))
 
     def run_rounds(self, count=1):
-        """Returns the last record."""
+        """Returns the last record. The auditors send a heartbeat in each round."""
         for _ in range(count):
+            for auditor in self.auditors:
+                auditor.poll(has_idle_slot=False)
             round_number = max(worker.announcement.head.round for worker in self.workers.values()) + 1
             self.wait_for_announcement(lambda announcement, head=round_number - 1: announcement.head.round == head)
             self.send_contributions()

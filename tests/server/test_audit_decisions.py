@@ -67,6 +67,21 @@ def test_wrong_corrections_of_more_than_f_workers_cost_no_index(failing_count, e
     assert len(queue.list_due(takeover_seconds=60, now=0)) == expected_count
 
 
+def test_irregular_worker_is_replaced_only_after_takeover_seconds():
+    config = create_config(20)
+    roster = Membership.from_config(config).roster
+    fleet = AuditFleet(20)
+    fleet.run_rounds(20, absent=[7])
+    queue = dismissals.ReplacementQueue()
+    for now in (0, 30):
+        queue.update_entries(fleet.state, roster, config, now)
+    assert queue.list_due(takeover_seconds=60, now=59) == []
+    assert queue.list_due(takeover_seconds=60, now=60) == [Dismissal(worker=7, host="worker-7", reason="absent")]
+    fleet.run_rounds(10)
+    queue.update_entries(fleet.state, roster, config, now=50)
+    assert queue.list_due(takeover_seconds=60, now=60) == []
+
+
 def test_no_audit_includes_or_spans_a_calibration_round_and_it_leaves_the_tolerances():
     fleet = AuditFleet(10)
     fleet.run_rounds(3)

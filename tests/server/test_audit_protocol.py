@@ -26,6 +26,7 @@ def test_round_is_audited_once_the_next_has_committed_and_only_its_worker_hears_
     with start_mock_fleet(tmp_path) as fleet:
         (auditor,) = fleet.auditors
         assert fleet.call(Identity("worker", "0"), routes.JOIN, None).auditor_environments == (ENVIRONMENT,)
+        assert fleet.get_status().audits.verified_rounds == [0] * 5
         fleet.run_rounds()
         assert auditor.poll() is None
         fleet.run_rounds(2)
@@ -68,7 +69,6 @@ def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_
     with start_mock_fleet(tmp_path, auditor_count=2, spare_count=1) as fleet:
         first, second = fleet.auditors
         fleet.run_rounds(3)
-        second.poll(has_idle_slot=False)
         first.report(first.take_task(1), "mismatch")
         while task := first.poll():
             assert task.worker != 1

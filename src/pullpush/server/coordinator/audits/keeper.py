@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask
 from pullpush.algorithm.audit.picks import list_retained_rounds
-from pullpush.algorithm.audit.state import Status
+from pullpush.algorithm.audit.state import Status, copy_table
 from pullpush.algorithm.audit.verdicts import find_pause_reason, list_unaudited_workers
 from pullpush.concurrency import Signal
 from pullpush.protocol.audit import AuditEvent, AuditOrder, AuditorPoll, AuditReport, AuditStatus, ReplayEnvironment
@@ -189,7 +189,7 @@ class AuditKeeper:
     def get_status(self) -> AuditStatus:
         """Returns the audits' part of `status`."""
         pool, history = self._dispatcher.pool, self._dispatcher.history
-        standings = history.state.standings
+        standings = copy_table(history.state.standings, self._term.config.worker_count)
         live_names = pool.list_live(time.monotonic())
         verdict_counts = Counter(history.ledger.verdict_counts) + Counter(
             event.verdict for event in self._list_events()
