@@ -14,6 +14,7 @@ LOCAL_STEPS = 3
 
 
 def create_model():
+    torch.set_num_threads(1)
     torch.manual_seed(0)
     return create_resnet50()
 

@@ -7,13 +7,13 @@ the control variates of SCAFFOLD (arXiv:1910.06378).
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from pullpush.algorithm.codec import Encoded, encode, fit_block, get_encoded_size, list_segments
+from pullpush.algorithm.codec import encode, fit_block, get_encoded_size, split_payload
 from pullpush.algorithm.kernels import (
     BLOCK_SIZE,
     Bytes,
@@ -24,7 +24,6 @@ from pullpush.algorithm.kernels import (
     compile_kernel,
     create_aligned_zeros,
 )
-from pullpush.algorithm.segment_pool import SegmentPool
 from pullpush.algorithm.settings import ResolvedSettings
 
 # The drift correction divides by one round's learning rate and is multiplied by a later round's, so it amplifies any
@@ -106,15 +105,8 @@ class ConsensusState:
        `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
     """
 
-    def __init__(
-        self,
-        settings: ResolvedSettings,
-        block_tensors: Indices,
-        gain_factor: float = 1.0,
-        pool: SegmentPool | None = None,
-    ) -> None:
+    def __init__(self, settings: ResolvedSettings, block_tensors: Indices, gain_factor: float = 1.0) -> None:
         self._settings = settings
-        self._pool = pool or SegmentPool()
         self.gain_factor = gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
@@ -124,8 +116,8 @@ class ConsensusState:
         # Per block, the learning rate summed over H steps: in the previous round, and its decaying maximum.
         self._previous_rates = np.zeros(len(block_tensors), np.float32)
         self._peak_rates = np.zeros_like(self._previous_rates)
-        self._squared_norms: list[list[float]] = []
-        """The results of `_update_correction` in this round, in any order."""
+        self._squared_deviation: float | None = None
+        self._squared_difference = self._squared_aggregate = 0.0
         self._reset_count = 0
 
     def begin_round(self, model: Floats, spread: float) -> None:
@@ -134,19 +126,15 @@ class ConsensusState:
         The push is relative to that spread, so the offset vanishes with the learning rate. Under a lasting offset, the
         run optimizes the workers' starts and not the committed model: see journal/push-schedule.md.
         """
-        if (squared_deviation := self._get_squared_deviation()) is None:
+        if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
             self.start[:] = self.local[:] = model
             self._residual[:] = 0
         else:
-            distance = math.sqrt(squared_deviation)
-            factor = 1 - self._settings.pull + (self._settings.push * spread / distance if distance else 0.0)
-
-            def compute_start(segments: Sequence[slice]) -> None:
-                values = get_value_range(slice(segments[0].start, segments[-1].stop))
-                _compute_start(model[values], factor, self.local[values], self.start[values])
-
-            self._pool.run(compute_start, list_segments(len(model)))
-        self._squared_norms = []
+            distance = math.sqrt(self._squared_deviation)
+            push = self._settings.push * spread / distance if distance else 0.0
+            _compute_start(model, 1 - self._settings.pull + push, self.local, self.start)
+        self._squared_deviation = None
+        self._squared_difference = self._squared_aggregate = 0.0
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
         """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
@@ -170,28 +158,16 @@ class ConsensusState:
         factors = self._residual_factors[blocks]
         bits, quantizer = self._settings.upload_bits, self._settings.quantizer
         payload = np.empty(get_encoded_size(len(local), bits), np.uint8) if output is None else output
-        if bits != 4 or quantizer != "fitted":
-            _add_difference(local, start, factors, residual)
-            return encode(residual, bits, quantizer, output=payload)
-        encoded = Encoded(payload, len(local), bits)
-
-        def fit_segments(segments: Sequence[slice]) -> None:
-            part = slice(segments[0].start, segments[-1].stop)
-            values, (scales, codes) = get_value_range(part), encoded.get_sections(part)
-            _fit_difference(
-                local[values], start[values], factors[part], residual[values], scales.view(np.float32), codes
-            )
-
-        self._pool.run(fit_segments, list_segments(len(local)))
-        return payload
+        if bits == 4 and quantizer == "fitted":
+            _fit_difference(local, start, factors, residual, *split_payload(payload, len(local), bits))
+            return payload
+        _add_difference(local, start, factors, residual)
+        return encode(residual, bits, quantizer, output=payload)
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
-        """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step.
-
-        Several threads may call it for different blocks.
-        """
+        """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
         values = get_value_range(blocks)
-        squared_norms = _update_correction(
+        squared_deviation, squared_difference, squared_aggregate = _update_correction(
             update,
             previous_model,
             self.start[values],
@@ -199,8 +175,10 @@ class ConsensusState:
             self._settings.drift_decay,
             self.local[values],
             self.correction[values],
-        )
-        self._squared_norms.append(squared_norms.tolist())
+        ).tolist()
+        self._squared_deviation = (self._squared_deviation or 0.0) + squared_deviation
+        self._squared_difference += squared_difference
+        self._squared_aggregate += squared_aggregate
 
     def compute_implied_correction(self) -> Floats:
         """Call after `absorb_aggregate`. Returns the correction as if this round had used its rounded upload."""
@@ -208,13 +186,13 @@ class ConsensusState:
 
     def has_diverged(self, spread: float) -> bool:
         """Call after `absorb_aggregate`. Returns whether the update was far larger than the other workers'."""
-        return self._sum_squared_norms(1) > _MAX_UPDATE_RATIO**2 * max(spread**2, self._sum_squared_norms(2))
+        return self._squared_difference > _MAX_UPDATE_RATIO**2 * max(spread**2, self._squared_aggregate)
 
     def reset(self) -> None:
         """Forgets the offset and the drift correction, after local training diverged."""
         self.correction[:] = 0
         self._peak_rates[:] = 0
-        self._squared_norms = []
+        self._squared_deviation = None
         self._reset_count += 1
 
     def export_state(self) -> dict[str, NDArray[Any]]:
@@ -222,12 +200,11 @@ class ConsensusState:
 
         The correction and the residual are not copied. They keep their values until `record_work`.
         """
-        squared_deviation = self._get_squared_deviation()
-        has_offset = squared_deviation is not None
+        has_offset = self._squared_deviation is not None and math.isfinite(self._squared_deviation)
         vectors = self._get_vectors(has_offset).items()
         state = {name: vector if name in ("correction", "residual") else vector.copy() for name, vector in vectors}
         state["reset_count"] = np.array(self._reset_count, np.int64)
-        return state | ({"squared_deviation": np.array(squared_deviation)} if has_offset else {})
+        return state | ({"squared_deviation": np.array(self._squared_deviation)} if has_offset else {})
 
     def import_state(self, state: Mapping[str, NDArray[Any]]) -> None:
         """Adopts a result of `export_state`. Raises ValueError if a dtype or shape does not fit."""
@@ -236,17 +213,8 @@ class ConsensusState:
             if (actual := (state[name].dtype, state[name].shape)) != (vector.dtype, vector.shape):
                 raise ValueError(f"{name} has the dtype and shape {actual}, expected {vector.dtype, vector.shape}")
             vector[:] = state[name]
-        self._squared_norms = [[float(state["squared_deviation"]), 0.0, 0.0]] if has_offset else []
+        self._squared_deviation = float(state["squared_deviation"]) if has_offset else None
         self._reset_count = int(state["reset_count"])
-
-    def _sum_squared_norms(self, column: int) -> float:
-        """The sum is exactly rounded, so it does not depend on the order in which the segments were absorbed."""
-        return math.fsum(row[column] for row in self._squared_norms)
-
-    def _get_squared_deviation(self) -> float | None:
-        """Returns None if the next round has no offset."""
-        total = self._sum_squared_norms(0)
-        return total if self._squared_norms and math.isfinite(total) else None
 
     def _get_vectors(self, has_offset: bool) -> dict[str, NDArray[Any]]:
         vectors = {"correction": self.correction, "rates": self._previous_rates, "peak_rates": self._peak_rates}

@@ -14,7 +14,6 @@ from pullpush.algorithm.floating_point import use_ieee_arithmetic
 from pullpush.algorithm.kernels import BLOCK_SIZE, Bytes, Floats, create_aligned_zeros
 from pullpush.algorithm.outer import OUTER_OPTIMIZERS, create_outer_optimizer
 from pullpush.algorithm.outer.interface import OuterCoefficients, RebasedLayers
-from pullpush.algorithm.segment_pool import SegmentPool
 from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.batch_norm import list_layers
 from pullpush.protocol.channels import CHANNELS, create_channels
@@ -44,8 +43,8 @@ def _group_hash_inputs(tensors: Mapping[str, Array]) -> list[list[Any]]:
     return groups
 
 
-def _hash_groups(groups: list[list[Any]], thread_count: int = 1) -> str:
-    digest = blake3(max_threads=thread_count)
+def _hash_groups(groups: list[list[Any]]) -> str:
+    digest = blake3()
     for group in groups:
         digest.update(group[0] if len(group) == 1 else b"".join(group))
     return digest.hexdigest()
@@ -138,9 +137,8 @@ class Slicing:
 class ModelState:
     """float32 parameters, the outer optimizer's state, the channels' values and the constants."""
 
-    def __init__(self, slicing: Slicing, pool: SegmentPool | None = None) -> None:
+    def __init__(self, slicing: Slicing) -> None:
         self.slicing = slicing
-        self._pool = pool or SegmentPool()
         layout = slicing.layout
         self.parameters = create_aligned_zeros(layout.value_count)
         self.optimizer_state = slicing.outer_optimizer.create_state(layout.value_count)
@@ -172,8 +170,7 @@ class ModelState:
 
     def compute_hash(self) -> str:
         """Returns the model hash."""
-        groups = _group_hash_inputs(self.get_tensors()) if self._conversions else self._hash_inputs
-        return _hash_groups(groups, self._pool.count_threads(len(self.parameters) // (SEGMENT_BLOCKS * BLOCK_SIZE)))
+        return compute_model_hash(self.get_tensors()) if self._conversions else _hash_groups(self._hash_inputs)
 
     def check_hash(self, commit: Commit) -> None:
         """Raises IntegrityError unless this is the model of `commit`."""
@@ -193,8 +190,8 @@ class ModelState:
     ) -> None:
         """Applies one slice of a round's aggregate, from `parent` or in place. `segments` selects parameters.
 
-        For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks, on
-        any of the pool's threads. Unless the state changes in place, the slices of the parameters must come first.
+        For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks.
+        Unless the state changes in place, the slices of the parameters must come first.
         """
         parent = parent or self
         if coefficients.rebased_layers is not None:
@@ -212,26 +209,22 @@ class ModelState:
         first_block = self.slicing.block_ranges[index].start
         value_count = self.slicing.get_value_count(index)
         encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
-
-        def apply_segments(part: Sequence[slice]) -> None:
-            decoded = create_aligned_zeros(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE))
-            for segment in part:
-                blocks = slice(first_block + segment.start, first_block + segment.stop)
-                values = get_value_range(blocks)
-                update = decoded[: values.stop - values.start]
-                encoded.decode_blocks(segment.start, update)
-                if observe:
-                    observe(update, parent.parameters[values], blocks)
-                self.slicing.outer_optimizer.apply_step(
-                    update,
-                    coefficients,
-                    parent.parameters[values],
-                    parent._get_optimizer_views(values),
-                    self.parameters[values],
-                    self._get_optimizer_views(values),
-                )
-
-        self._pool.run(apply_segments, list_segments(value_count)[segments])
+        decoded = create_aligned_zeros(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE))
+        for segment in list_segments(value_count)[segments]:
+            blocks = slice(first_block + segment.start, first_block + segment.stop)
+            values = get_value_range(blocks)
+            update = decoded[: values.stop - values.start]
+            encoded.decode_blocks(segment.start, update)
+            if observe:
+                observe(update, parent.parameters[values], blocks)
+            self.slicing.outer_optimizer.apply_step(
+                update,
+                coefficients,
+                parent.parameters[values],
+                parent._get_optimizer_views(values),
+                self.parameters[values],
+                self._get_optimizer_views(values),
+            )
 
     def apply_aggregate(self, payloads: Sequence[Bytes], coefficients: OuterCoefficients) -> None:
         """Applies every slice of a round's aggregate in place."""

@@ -13,7 +13,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from pullpush.algorithm.consensus import ConsensusState
-from pullpush.algorithm.segment_pool import SegmentPool
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.config import get_worker_name
@@ -27,7 +26,7 @@ from pullpush.protocol.messages import Announcement, ContributionHeader, WorkerR
 from pullpush.protocol.records import Commit
 from pullpush.protocol.training_metrics import MetricValues
 from pullpush.storage.model_file import save_model
-from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.storage.model_state import Slicing
 from pullpush.worker.audit.link import AuditLink
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.chain_mark import ChainMark
@@ -38,7 +37,6 @@ from pullpush.worker.correction_files import CorrectionFiles
 from pullpush.worker.environment import (
     INITIAL_MODEL_VARIABLE,
     REPLAY_DIRECTORY_VARIABLE,
-    get_thread_count,
     load_worker_config,
     resolve_worker_index,
     select_worker_state_directory,
@@ -317,12 +315,9 @@ class ArrayWorker:
         self._slicing = slicing = Slicing(reply.manifest)
         slicing.layout.check_specs(specs)
 
-        pool = SegmentPool(get_thread_count())
-        self._consensus = ConsensusState(self.algorithm, slicing.layout.block_tensors, pool=pool)
+        self._consensus = ConsensusState(self.algorithm, slicing.layout.block_tensors)
         self._set_gain_factor(reply.membership)
-        self._committed = CommittedModel(
-            self._thread, self._connection, ModelState(slicing, pool), self._consensus, mark
-        )
+        self._committed = CommittedModel(self._thread, self._connection, slicing, self._consensus, mark)
         self._committed.load_head(reply, tensors)
         self._set_arrays(RoundArrays(self._committed.state, self._consensus, self.algorithm))
 

@@ -11,7 +11,7 @@ from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import JoinReply
 from pullpush.protocol.records import Commit
-from pullpush.storage.model_state import ModelState
+from pullpush.storage.model_state import ModelState, Slicing
 from pullpush.worker.chain_mark import ChainMark
 from pullpush.worker.connection import Connection
 from pullpush.worker.downloader import Downloader
@@ -24,11 +24,11 @@ class CommittedModel:
     """`state` is the model of `commit`, verified by its hash. The methods block the training thread."""
 
     def __init__(
-        self, thread: LoopThread, connection: Connection, state: ModelState, consensus: ConsensusState, mark: ChainMark
+        self, thread: LoopThread, connection: Connection, slicing: Slicing, consensus: ConsensusState, mark: ChainMark
     ) -> None:
-        self.state = state
+        self.state = ModelState(slicing)
         self.commit: Commit
-        self.downloader = Downloader(connection, state.slicing)
+        self.downloader = Downloader(connection, slicing)
         self._thread = thread
         self._connection = connection
         self._consensus = consensus

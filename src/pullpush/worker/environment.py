@@ -7,7 +7,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from pullpush.concurrency import get_core_count
 from pullpush.config import Config
 from pullpush.errors import ConfigError
 from pullpush.files import create_directory
@@ -73,9 +72,3 @@ def select_worker_state_directory(config: Config) -> Path:
     with contextlib.suppress(OSError):
         create_directory(directory)
     return directory if os.access(directory, os.W_OK) else select_host_state_directory(config) / FALLBACK_DIRECTORY_NAME
-
-
-def get_thread_count() -> int:
-    """Returns the worker's share of its host's cores, which a launcher states in OMP_NUM_THREADS."""
-    text = os.environ.get("OMP_NUM_THREADS", "")
-    return min(int(text), get_core_count()) if text.isdecimal() else get_core_count()
