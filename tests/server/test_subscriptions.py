@@ -4,7 +4,9 @@ import asyncio
 from collections import Counter
 from types import SimpleNamespace
 
+from pullpush.concurrency import Signal
 from pullpush.server.coordinator.subscriptions import BROADCAST_BATCH_SIZE, Subscriptions
+from tests.protocol.test_announcement_stream import OPENED
 
 WORKER_COUNT = 3 * BROADCAST_BATCH_SIZE
 
@@ -37,3 +39,27 @@ def test_announcement_during_a_broadcast_reaches_every_worker_in_batches():
     assert all(turns[-1] >= 13 for turns in sent_turns.values())
     counts_by_turn = Counter(turn for turns in sent_turns.values() for turn in turns[1:])
     assert max(counts_by_turn.values()) == BROADCAST_BATCH_SIZE
+
+
+def test_leader_sends_an_unchanged_head_only_once():
+    messages = []
+    collector = SimpleNamespace(hosts={0: "host"}, get_announcement=lambda worker: OPENED, changed=Signal())
+    leader = SimpleNamespace(collector=collector, term=SimpleNamespace(run=SimpleNamespace(head=OPENED.head)))
+    subscriptions = Subscriptions(lambda: leader, SimpleNamespace(server_list=None))
+
+    async def send_bytes(message):
+        messages.append(message)
+        subscriptions.send_announcement()
+
+    async def accept_websocket(max_message_bytes):
+        return SimpleNamespace(send_bytes=send_bytes, receive=asyncio.Event().wait)
+
+    async def receive_messages():
+        call = SimpleNamespace(accept_websocket=accept_websocket, budget=None)
+        task = asyncio.create_task(subscriptions.serve_worker(0, "host", call))
+        while len(messages) < 3 and not task.done():
+            await asyncio.sleep(0)
+        task.cancel()
+
+    asyncio.run(receive_messages())
+    assert [OPENED.head.model_hash.encode() in message for message in messages[:3]] == [True, False, False]
