@@ -13,7 +13,8 @@ The sources read were Lightning 2.6.6, Transformers 5.27.1, Accelerate 1.16.0 an
 | One round | 1,900 validations a night. |
 | **An equal part of the rounds** | It is a function of the committed round. Schedulers keep their length, and an epoch ends at a commit, so validation sees the committed model. |
 
-The script's code between two epochs runs after the next round has opened, so that the pause tracker sees it as a pause that all workers take.
+The script's code between two epochs runs after the next round has opened, so that the pause tracker sees it as a pause that all workers take. BatchNorm prepares the round only after that code. At first it did so before, and
+an audited run that froze a layer at the top of an epoch was refused in that round.
 
 A restarted worker skips the earlier epochs, so `if epoch == 5: unfreeze()` would silently never run. Yielding the earlier epochs without batches would fix that, but scripts divide by
 their batch count, and would validate and save once for each. So unfreezing is declared. That also tells the layout which frozen parameters must be sent. Sending all

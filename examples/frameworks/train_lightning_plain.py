@@ -7,6 +7,7 @@ import tempfile
 
 import lightning
 import torch
+from lightning.pytorch.callbacks import LearningRateMonitor
 from torch import nn
 from torch.utils.data import DataLoader
 from toy_task import create_model, load_test_set, load_train_set, print_accuracy
@@ -38,6 +39,7 @@ trainer = lightning.Trainer(
     max_epochs=8,
     accumulate_grad_batches=2,
     gradient_clip_val=1.0,
+    callbacks=[LearningRateMonitor()],
 )
 trainer.fit(model, DataLoader(load_train_set(), batch_size=16, shuffle=True), DataLoader(load_test_set(), 2000))
 print_accuracy(model.network)

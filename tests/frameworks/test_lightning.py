@@ -140,3 +140,14 @@ def test_progress_bar_and_validation_interval_count_the_batches_of_an_epoch(tmp_
     with start_cluster(tmp_path / "run", module := Classifier(), rounds=6, local_steps=10) as cluster:
         fit(module, tmp_path, cluster.config.path, bar_class(), val_check_interval=0.5)
     assert "40/4" in "".join(capsys.readouterr()) and len(module.validated_weights) == 6
+
+
+def test_last_checkpoint_has_the_final_model_although_an_earlier_one_is_the_best(tmp_path):
+    class Worsening(Classifier):
+        def validation_step(self, batch):
+            self.log("loss", float(self.global_step))
+
+    checkpointer = callbacks.ModelCheckpoint(tmp_path, monitor="loss", save_last=True)
+    with start_cluster(tmp_path / "run", module := Worsening(), rounds=3, local_steps=4) as cluster:
+        fit(module, tmp_path, cluster.config.path, checkpointer, val_check_interval=0.5)
+        torch.testing.assert_close(dict(torch.load(tmp_path / "last.ckpt")["state_dict"]), read_state_dict(cluster))

@@ -6,6 +6,7 @@ import torch
 from torch import nn
 from torch.optim.lr_scheduler import ExponentialLR, StepLR
 
+from harness.audited_runs import create_config
 from harness.clusters import LARGE_RUN_SETTINGS
 from harness.torch_training import (
     PLAIN_AVERAGE,
@@ -14,8 +15,10 @@ from harness.torch_training import (
     read_state_dict,
     run_workers,
     start_cluster,
+    take_step,
 )
 from pullpush import ConfigError, Worker
+from pullpush.auditor.self_test import check_replay
 
 
 def create_model():
@@ -123,3 +126,18 @@ def test_gradient_of_a_closure_is_clipped(tmp_path):
             optimizer.step(closure=compute_loss)
             norms.append(model[3].weight.grad.norm())
     assert norms[7] < 20 * max(norms[:7])
+
+
+def train_and_freeze(index):
+    model = create_classifier()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    for epoch, batches in Worker(model, optimizer, epochs=4).iterate_epochs(create_batches(index)):
+        model[1].train(epoch < 1)
+        for batch in batches:
+            take_step(model, optimizer, batch)
+
+
+@pytest.mark.parametrize("rounds", [4, 8])
+def test_layer_that_is_frozen_at_the_top_of_an_epoch_replays(tmp_path, rounds):
+    """The self-test replays rounds 3 and 4, which are inside an epoch or begin one."""
+    assert check_replay(create_config(tmp_path, rounds=rounds), train_and_freeze)["rank count"] == "1"

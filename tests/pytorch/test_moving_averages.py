@@ -43,7 +43,7 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
         optimizer = torch.optim.SGD(model.parameters(), 0.02)
         wrapped = AveragedModel(model, multi_avg_fn=get_ema_multi_avg_fn(DECAY))
         wrapped.update_parameters(model)
-        manual, early, snapshot = (copy.deepcopy(model) for _ in range(3))
+        manual, snapshot = (copy.deepcopy(model) for _ in range(2))
         teacher = AveragedModel(model).module  # As from an earlier experiment in this process.
         child, tensors = copy.deepcopy(model[1]), [parameter.detach().clone() for parameter in model.parameters()]
         shadows = [tensor.clone() for tensor in tensors]
@@ -52,7 +52,6 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
         teacher_weight = teacher[1].weight.clone()
         with Worker(model, optimizer, cluster.config.path, index=index, moving_averages=[(tensors, model)]) as worker:
             for _ in worker.iterate([None]):
-                interpolate(early.parameters(), model.parameters())
                 take_step(model, optimizer, index)
                 wrapped.update_parameters(model)
                 for average, source in (manual.parameters(), model), (child.parameters(), model[1]), (tensors, model):
@@ -64,17 +63,31 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
                 local_weight = model[1].weight.clone()
         assert torch.equal(teacher[1].weight, teacher_weight) and torch.equal(snapshot[1].weight, local_weight)
         found = [wrapped.module[1].weight, manual[1].weight, child.weight, shadows[2], by_name["1.weight"]]
-        return [tensors[2]], found, [late[1].weight], early[1].weight
+        return [tensors[2]], found, [late[1].weight]
 
     run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
     with start_cluster(tmp_path, create_model(), **run) as cluster:
-        for known, found, late, early in run_workers(train_worker, 2):
-            # Its first update has no effect, since it then equals the model, and so cannot be measured.
-            torch.testing.assert_close(early, found[0], atol=2e-3, rtol=0)
+        for known, found, late in run_workers(train_worker, 2):
             for first_round, weights in enumerate([known, found, late]):  # A found average starts at its first commit.
                 for weight in weights:
                     expected = compute_expected_average(cluster, "1.weight", first_round)
                     torch.testing.assert_close(weight.detach(), expected, atol=1e-4, rtol=0)
+
+
+def test_average_that_is_updated_before_the_step_follows_the_commits(tmp_path):
+    """One worker, since a second one in this process would start its rounds at the same weights."""
+    torch.manual_seed(0)
+    model = create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    average = copy.deepcopy(model)
+    with start_cluster(tmp_path, model, rounds=ROUNDS, local_steps=LOCAL_STEPS, algorithm=PLAIN_AVERAGE) as cluster:
+        with Worker(model, optimizer, cluster.config.path, index=0) as worker:
+            for _ in worker.iterate([None]):
+                interpolate(average.parameters(), model.parameters())
+                take_step(model, optimizer, 1)
+        # In round 2 the first update has no effect, since the average equals the model, and so cannot be measured.
+        expected = compute_expected_average(cluster, "1.weight", 1)
+        torch.testing.assert_close(average[1].weight.detach(), expected, atol=3e-3, rtol=0)
 
 
 def test_average_recovers_from_a_divergence_and_starts_from_the_commit_after_a_restart(tmp_path):

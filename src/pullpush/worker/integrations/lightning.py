@@ -19,9 +19,9 @@ from pullpush.worker_status import record_config_errors, record_error
 
 # Lightning is published under two names, whose classes do not mix.
 if TYPE_CHECKING or "pytorch_lightning" not in sys.modules or "lightning.pytorch" in sys.modules:
-    from lightning.pytorch import Callback, LightningModule, Trainer, callbacks, loops, utilities
+    from lightning.pytorch import Callback, LightningModule, Trainer, callbacks, loggers, loops, utilities
 else:
-    from pytorch_lightning import Callback, LightningModule, Trainer, callbacks, loops, utilities
+    from pytorch_lightning import Callback, LightningModule, Trainer, callbacks, loggers, loops, utilities
 
 _REFUSED_CALLBACKS: dict[type, str] = {
     callbacks.EarlyStopping: "follows one worker's metric; remove it, and export the best round",
@@ -59,7 +59,7 @@ class LightningCallback(Callback):
         # On one device Lightning takes the launcher's RANK for its own, and would disable the loggers of workers >= 1.
         utilities.rank_zero_only.rank = trainer.global_rank  # type: ignore[attr-defined]
         if REPLAY_DIRECTORY_VARIABLE in os.environ:  # An auditor needs only the steps, and must write no files.
-            trainer.limit_val_batches, trainer.loggers = 0, []
+            trainer.limit_val_batches, trainer.loggers = 0, [loggers.logger.DummyLogger()]
             trainer.callbacks = [part for part in trainer.callbacks if not isinstance(part, callbacks.Checkpoint)]  # type: ignore[attr-defined]
         run = load_worker_config(self._cluster_file).run
         fit_loop = trainer.fit_loop
@@ -178,11 +178,14 @@ def _train_batch(advance: Callable[[Any], None], trainer: Trainer, worker: Worke
 
 
 def _replace_last_checkpoints(trainer: Trainer) -> None:
-    """Those of the last step were saved before the final model was committed, and Lightning saves a step only once."""
+    """Lightning saves a step only once, before the final commit, and `last.ckpt` only along with another file."""
     for callback in trainer.checkpoint_callbacks:
-        if isinstance(callback, callbacks.ModelCheckpoint) and callback._last_global_step_saved == trainer.global_step:
-            paths = {callback.last_model_path, "" if callback.monitor else callback.best_model_path}
-            for path in sorted(paths - {""}):
+        if isinstance(callback, callbacks.ModelCheckpoint):
+            is_of_last_step = callback._last_global_step_saved == trainer.global_step and not callback.monitor
+            paths = [callback.best_model_path] * is_of_last_step + [callback.last_model_path] * (
+                callback.save_last is True
+            )
+            for path in filter(None, paths):
                 trainer.save_checkpoint(path, callback.save_weights_only)
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import torch
@@ -77,7 +77,7 @@ class LocalRound:
         self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner)
         self._preconditioner = preconditioner
         self._has_unreviewed_batch = False
-        self._is_paused = False
+        self._phase: Literal["begun", "paused", "running"] = "begun"
         self._initial_state = InitialState(self._get_state_holders(), self._rollback, self._divergence.scalers, data)
         self._stepped_batch_count = 0
         """`batch_count` at the last batch with a step."""
@@ -167,28 +167,24 @@ class LocalRound:
         if self._preconditioner:
             self._transfer.load_commit()
             self._preconditioner.measure_inputs()
-        self._modes = self._describe_modes()
+        self._phase = "begun"
         self._load_start()
-        self._transfer.averages.begin_round()
-        self._prepare_round(current)
-        if is_first_round or self._batch_norm.may_undo_steps:
+        self._rewind_schedule(current)
+        if is_first_round:
             self._rollback.save_round_start()
 
     def pause(self) -> None:
         """Call before a round's first batch. Until `needs_batch`, the module holds the committed model."""
-        if not self._is_paused and self.batch_count == 0:
-            self._is_paused = True
+        if self._phase == "begun":
+            self._phase = "paused"
             self._schedule.ignore_calls(True)
             self._transfer.load_commit()
 
     def needs_batch(self, is_round_over: Callable[[int], bool]) -> bool:
         """Returns False once `is_round_over` accepts the step count. Otherwise the next step's rates are set."""
         assert self.round is not None
-        if self._is_paused:
-            self._is_paused = False
-            self._schedule.ignore_calls(False)
-            self._load_start()
-            self._transfer.averages.begin_round()
+        if self._phase != "running":
+            self._start_steps(self.round)
         if self._has_unreviewed_batch and self._review_batch(self.round, is_round_over):
             self._has_unreviewed_batch = False
         return not self._has_unreviewed_batch
@@ -251,7 +247,7 @@ class LocalRound:
             if value != self._modes[name]:
                 raise ConfigError(
                     f"the loop changed {name}, so an auditor could not replay the later rounds of this BatchNorm "
-                    "model; make the change before the loop or in on_round_start, or pass unfreeze= to Worker"
+                    "model; make the change before the loop, at the top of an epoch or in on_round_start"
                 )
 
     def _get_state_holders(self) -> dict[str, StateHolder]:
@@ -272,7 +268,8 @@ class LocalRound:
             self._stepped_batch_count = self.batch_count
         if has_stepped and self._has_used_wrong_rate(current):
             self._undo_steps()
-            self._prepare_round(current)
+            self._rewind_schedule(current)
+            self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
             return True
         divergence = self._divergence
         must_undo = self._batch_norm.review_batch(self.step_count, has_stepped, self._ranks)
@@ -311,7 +308,18 @@ class LocalRound:
         self._transfer.load_start()
         self._steps.reset()
 
-    def _prepare_round(self, current: Round) -> None:
+    def _start_steps(self, current: Round) -> None:
+        """Follows the script's code at the top of an epoch, which may freeze layers, and which a replay runs too."""
+        if self._phase == "paused":
+            self._schedule.ignore_calls(False)
+            self._load_start()
+        self._phase = "running"
+        self._modes = self._describe_modes()
+        self._transfer.averages.begin_round()
+        self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
+        if self._batch_norm.may_undo_steps:
+            self._rollback.save_round_start()
+
+    def _rewind_schedule(self, current: Round) -> None:
         self._steps.step_count = 0
         self._schedule.begin_round(current.schedule_round)
-        self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
