@@ -22,7 +22,8 @@ Operators of one step, without views. All but the first and the last row are cou
 
 `joined_factors.py` has the last. Each layer leaves four per-channel sums with the pass, and an empty tensor makes the joining node run after all layers. What keeps it exact:
 
-- A layer's factors serve one call. A second call, a new batch or a changed parameter version starts a new pass. A write through `.data` in the middle of a forward pass is seen one pass late.
+- A layer's factors serve one call. A second call, a new batch, an optimizer step or a changed parameter version starts a new pass. A write through `.data` in the middle of a forward pass is seen one pass late.
+- So does a change of `requires_grad`. I had missed that: a tester's GAN, which freezes each network during the other's step, never trained the generator's gains.
 - The sums are keyed by the backward pass, so a gradient with respect to the inputs alone leaves nothing for a later one.
 - The layers are not joined under `torch.distributed`, which overlaps its reductions with the backward pass, nor while a gain or a bias has a gradient hook, which would be called with None for a skipped layer.
   A call without gradients and a second derivative also take the per-layer form.

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -10,9 +11,12 @@ from torch import nn
 from torch.profiler import profile
 from torch.utils.checkpoint import checkpoint
 
+from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.config import RunSettings
 from pullpush.worker.torch import normalizer
 from pullpush.worker.torch.batch_norm import FleetBatchNorm
 from pullpush.worker.torch.batch_norm_averages import BatchAverages
+from pullpush.worker.torch.batch_norm_control import BatchNormControl
 from tests.pytorch.batch_norm_rounds import calibrate_on_batch, create_round
 
 
@@ -83,6 +87,13 @@ def freeze_gain(blocks, inputs):
     backpropagate(blocks(inputs))
 
 
+def unfreeze_after_another_branch(blocks, inputs):
+    blocks[1].requires_grad_(False)
+    backpropagate(blocks[0](inputs))
+    blocks[1].requires_grad_(True)
+    backpropagate(blocks[1](inputs))
+
+
 def compute_gradients(function, image_size):
     blocks = create_blocks()
     inputs = 1 + 0.5 * torch.randn(8, 3, image_size, image_size)
@@ -99,7 +110,7 @@ def compute_gradients(function, image_size):
     [
         *(skip_block, use_separate_branches, differentiate_inputs_first, call_twice, backpropagate_twice),
         *(perturb_data_between_passes, change_gain_within_pass, checkpoint_first_block, checkpoint_each_block),
-        freeze_gain,
+        *(freeze_gain, unfreeze_after_another_branch),
     ],
 )
 def test_gradients_equal_those_of_plain_autograd(monkeypatch, function, image_size):
@@ -122,6 +133,17 @@ def test_gradient_hook_of_a_skipped_layer_is_not_called():
         calibrate_on_batch(batch_norm, lambda: blocks(inputs))
         skip_block(blocks, inputs)
     assert blocks[1][1].weight.grad is None and blocks[2][1].weight.grad.tolist() == [1, 1, 1]
+
+
+def test_step_that_writes_through_data_reaches_a_layer_that_was_not_called_before_it():
+    blocks, inputs = create_blocks(), torch.randn(8, 3, 4, 4)
+    config = SimpleNamespace(algorithm=AlgorithmSettings(), run=RunSettings(rounds=5, local_steps=10))
+    with contextlib.closing(BatchNormControl(blocks, torch.optim.SGD(blocks.parameters(), 0.1), config)) as control:
+        control.begin_round(create_round(2, 10), [0.1])
+        blocks[0](inputs)
+        blocks[1][1].weight.data.add_(1)
+        control.record_step()
+        torch.testing.assert_close(blocks[1](inputs), blocks[1](inputs))
 
 
 def count_operators(function):

@@ -77,6 +77,8 @@ class BatchNormControl:
 
     def record_step(self) -> None:
         """Call after each optimizer step. It can run inside a compiled function."""
+        if self._fleet:
+            self._fleet.layers.end_pass()
         if self._bypass_detector:
             self._check_bypass(self._bypass_detector)
 

@@ -95,6 +95,11 @@ class RedirectedLayers:
     def finish_batch(self, is_decaying: bool, ranks: Ranks | None = None) -> None:
         """Call after each batch, with the arguments of `BatchAverages.add_batch`."""
         self.averages.add_batch(is_decaying, ranks)
+        self.end_pass()
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def end_pass(self) -> None:
+        """Call after each optimizer step, which may write through `data` and so change no tensor's version."""
         if self._join:
             self._join.end_pass()
 
@@ -143,7 +148,7 @@ class RedirectedLayers:
         previous_modules = {module: previous for previous, module in itertools.pairwise(self._model.modules())}
         norms = {}
         for index, layer in enumerate(self.modules):
-            weight = getattr(previous_modules.get(layer), "_parameters", {}).get("weight")
+            weight = dict(getattr(previous_modules.get(layer), "_parameters", {}).items()).get("weight")
             if weight is not None and weight.dim() > 1 and len(weight) == self.channels.counts[index]:
                 values = weight.detach().flatten().float()
                 norms[index] = values.dot(values)[None] / len(values)

@@ -84,7 +84,7 @@ class _ParameterErrors(torch.autograd.Function):
 class LayerJoin:
     """Layers whose gains and biases have the device and the dtype of `coefficients`.
 
-    A layer's factors serve one call. A second call, a new batch or a changed parameter begins the next pass.
+    A layer's factors serve one call. A second call, a batch, a step or a changed parameter begins the next pass.
     """
 
     def __init__(self, gains: Sequence[Tensor], biases: Sequence[Tensor]) -> None:
@@ -92,12 +92,12 @@ class LayerJoin:
         self.is_usable = False
         """False while a parameter has a gradient hook, which would be called with None if its layer is skipped."""
         self._gains, self._biases = gains, biases
-        self._versions: dict[int, tuple[int, int]] = {}
+        self._versions: dict[int, tuple[int, ...]] = {}
         """Of the parameters of each layer that has not been called in this pass."""
         self._pass: tuple[JoinedPass, Tensor]
 
     def end_pass(self) -> None:
-        """Call after a batch, and after assigning to `coefficients`."""
+        """Call after a batch or a step, and after assigning to `coefficients`."""
         self._versions = {}
         parameters = *self._gains, *self._biases
         self.is_usable = not any(part._backward_hooks or part._post_accumulate_grad_hooks for part in parameters)
@@ -105,10 +105,15 @@ class LayerJoin:
     def take_pass(self, layer_index: int) -> tuple[JoinedPass, Tensor]:
         """Returns the pass for one call of a layer, and the tensor through which the layer reaches its parameters."""
         gains, biases = self._gains, self._biases
-        if self._versions.pop(layer_index, None) != (gains[layer_index]._version, biases[layer_index]._version):
+        if self._versions.pop(layer_index, None) != _get_versions(gains[layer_index], biases[layer_index]):
             joined = JoinedPass(self.coefficients, gains, biases)
             apply: Callable[..., Tensor] = _ParameterErrors.apply
             self._pass = joined, apply(joined, *gains, *biases)
-            self._versions = dict(enumerate((g._version, b._version) for g, b in zip(gains, biases, strict=True)))
+            self._versions = dict(enumerate(map(_get_versions, gains, biases)))
             del self._versions[layer_index]
         return self._pass
+
+
+def _get_versions(gain: Tensor, bias: Tensor) -> tuple[int, ...]:
+    """A pass has no gradient for a parameter that was frozen when it began."""
+    return gain._version, bias._version, gain.requires_grad, bias.requires_grad
