@@ -55,7 +55,7 @@ are those of the current state and of the stored one. Any other stored state, fr
 |---|---|
 | A calibration round | `skip_round` advances the state without a gap. As a gap, round 1 of every BatchNorm run would have widened the check of the corrections a thousandfold, for 200 rounds. No audit includes or spans the round, and contributions without weight do not vote in it. |
 | The last rounds | At the final commit all audits end, since workers exit and no record could hold a verdict. The last two rounds are never audited. |
-| `finish_by` | Nothing to do. It skips positions of the schedule, not round numbers, and the commit has the steps that a replay needs. |
+| `finish_by` | The first guess was that it needs nothing, since it skips positions of the schedule and not round numbers. But it also shortens rounds, and a worker's drift gain follows the shortened round. In a real run with 120 of 400 steps, 40 of 42 audits of honest workers failed the check of the correction. The leader now scales the rate sums to match. |
 | A host with several indices | It loses all of them, and counts as one convicted index. |
 | The gain factor | The leader cannot compute its bits: a worker's depend on the fleet at its last join. So the worker claims it. A false claim is replaced by the true value, and fails its replay. In the round of an edit of the cluster file, any factor up to the maximum is accepted. |
 | Resets, absence and few steps | The rule counts rounds, and 18 short rounds are less than one restart. A worker must also stay listed for `run.takeover_seconds`. |

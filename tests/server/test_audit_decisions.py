@@ -1,19 +1,24 @@
 """The leader's pure decisions on convictions, replacements and calibration rounds."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.audit.gaps import skip_round
 from pullpush.algorithm.audit.verdicts import Verdict
+from pullpush.algorithm.consensus import ConsensusState
 from pullpush.config import Config, SpareSpec, WorkerGroup
 from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes
+from pullpush.protocol.audit import ReplayClaim
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Dismissal
 from pullpush.server.coordinator.audits import dismissals
 from pullpush.server.coordinator.audits.history import AuditHistory
-from tests.server.builders import create_config
+from pullpush.server.coordinator.audits.weighing import SealedAudits
+from pullpush.server.coordinator.round_state import Contribution
+from tests.server.builders import create_config, create_header
 
 CONVICTION = Dismissal(worker=1, host="first", reason="convicted")
 
@@ -96,3 +101,30 @@ def test_no_audit_includes_or_spans_a_calibration_round_and_it_leaves_the_tolera
     assert fleet.state.running_audits[audit_id].rounds == (5,)
     assert not fleet.state.histories.correction_uncertainties.any()
     assert not fleet.state.histories.reset_rates.any()
+
+
+@pytest.mark.parametrize(("round_steps", "steps"), [(100, 100), (100, 40), (30, 30), (30, 12), (30, 50)])
+def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has_shortened(round_steps, steps):
+    fleet = AuditFleet(1, tensor_count=1)
+    rate_sums = np.array([0.1 * steps], np.float32)
+    claim = ReplayClaim(state_hash="", batch_count=steps, is_reset=True, rate_sums=rate_sums.tobytes())
+    header = replace(create_header(1), steps=steps, replay=claim)
+    audits = SealedAudits(
+        history=AuditHistory(fleet.state),
+        round_number=1,
+        generation=0,
+        settings=fleet.settings,
+        secret=fleet.secret,
+        contributions={0: Contribution(header, [], None, None, None, 0, ())},
+        weightless=set(),
+        step_fraction=round_steps / 100,
+        shard_sizes=[1.0],
+        is_in_use=np.ones(1, bool),
+        has_auditor=np.ones(1, bool),
+        has_other_shards=False,
+        events=(),
+    )
+    weights = audits.weigh_round(fleet.create_inputs(step_fractions={0: steps / 100}).sealed, is_calibration=False)
+    worker = ConsensusState(fleet.settings, np.zeros(1, np.int64))
+    worker.record_work(rate_sums, min(steps / round_steps, 1))
+    assert weights.history.state.histories.last_gains[0] == pytest.approx(worker._block_gains)

@@ -120,6 +120,7 @@ class AuditKeeper:
             secret=self._secret,
             contributions=dict(sorted(contributions.items())),
             weightless=self._select_weightless(contributions),
+            step_fraction=(run.head.commit.next_local_steps or config.run.local_steps) / config.run.local_steps,
             shard_sizes=config.shard_sizes,
             is_in_use=~np.isin(np.arange(config.worker_count), roster.drained_indices),
             has_auditor=self._dispatcher.pool.find_audited(time.monotonic()) | ~self._find_admitted(),

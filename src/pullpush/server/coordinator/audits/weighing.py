@@ -99,6 +99,8 @@ class SealedAudits:
     contributions: Mapping[int, Contribution]
     """In ascending order of the workers."""
     weightless: Set[int]
+    step_fraction: float
+    """The steps of this round over `run.local_steps`. It is below 1 while the run is late for `finish_by`."""
     shard_sizes: list[float]
     is_in_use: Mask
     has_auditor: Mask
@@ -114,10 +116,13 @@ class SealedAudits:
         if is_calibration:
             state = skip_round(self.history.state, self.round_number, sealed.workers, is_reset, sealed.worker_count)
             return self._create_result(state, None, 1.0)
+        rate_sums = np.array([np.frombuffer(claim.rate_sums, "<f4") for claim in claims], np.float64)
+        # The rule extrapolates a rate sum to `run.local_steps`, but a worker only to the steps of this round.
+        rate_sums *= np.maximum(sealed.step_fractions, self.step_fraction)[:, None]
         inputs = AuditInputs(
             round_number=self.round_number,
             sealed=sealed,
-            rate_sums=np.array([np.frombuffer(claim.rate_sums, "<f4") for claim in claims], np.float64),
+            rate_sums=rate_sums,
             is_reset=is_reset,
             shard_sizes=np.array(self.shard_sizes),
             is_in_use=self.is_in_use,
