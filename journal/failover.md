@@ -60,3 +60,28 @@ not reconnected. Once the second loss fell into the learner's window, so a membe
   completes. The watcher then outlived its attempt, and the leader waited for it forever. A new regression test hung in its
   sixth round. `asyncio.timeout` has no such race.
 - Why the successor stalled for 2 s in the 10.6 s case was not found; its logs were gone. A stall that long still deposes a leader.
+
+## A lost host, in under a second
+
+The bound became 2.5 s for an aggregator or the leader, and 5 s for a site. Two of those seconds were the silence before a server counted as lost.
+
+| Option | Verdict |
+|---|---|
+| A timeout of 1 s, which returns to 2 s for ten minutes after a late answer | An earlier prototype. It deposes a busy leader once in every ten minutes, and ignores the longer lease of a crowded host. |
+| Ask the host's kernel | Chosen (`host_loss.py`). It accepts connections for a busy or stopped process, so the timeouts for those stay as they were. |
+
+Once a message is overdue, five connections are opened 0.1 s apart, since the kernel repeats a lost SYN only after a second. The host is lost if none is accepted or refused. A full backlog also drops SYNs, so a server on the caller's own host is never checked.
+
+Two smaller changes were not measured apart. A new leader does not wait 0.7 s for the aggregator on a host that it found lost, nor for an avoided one. And its placement starts from that of all configured aggregators,
+so that only the lost one's slices are sent again; with more than two aggregators in a site, most slices used to shift.
+
+Seconds added to the round, with the hosts' packets dropped from the seal on (`benchmarks.slow_hosts`; one loaded machine, 16 workers, 2 million parameters):
+
+| Lost | Before | After |
+|---|--:|--:|
+| An aggregator | 4.4 | 1.2, 1.2 |
+| The leader's host | 3.3, 3.4 | 1.6, 1.7 |
+| The leader's site | 4.8 | 4.1 |
+
+A lost site costs more since its workers still look connected: the leader waits 0.7 s for its second aggregator, and 1.75 s for workers that may be sending again. etcd's election timeout stayed at 1 s.
+The reference job was not run. Its resent slice and its repeated exchange add about 1 s (computed), so a site's 5 s is not shown there.

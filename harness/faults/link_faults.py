@@ -13,6 +13,8 @@ from pullpush.transport.client import CONNECT_TIMEOUT_SECONDS, Transport
 from pullpush.transport.tls import TlsConnection
 
 _SLOW_READ_SIZE = 4096
+_SMALL_MESSAGE_SIZE = 1024
+"""Such a body is not queued, as TCP would not make it wait for all earlier transfers of other connections."""
 
 
 class LinkControl(ctypes.Structure):
@@ -58,7 +60,7 @@ def install_link_faults(control):
 
     async def read_slowly(reader):
         chunk = await read_chunk(reader)
-        if seconds := bodies.add_bytes(len(chunk[0])):
+        if len(chunk[0]) > _SMALL_MESSAGE_SIZE and (seconds := bodies.add_bytes(len(chunk[0]))):
             await asyncio.sleep(seconds)
         return chunk
 

@@ -9,8 +9,8 @@ import pytest
 from pullpush.config import ServerSpec
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.server_probes import ProbeResult
-from pullpush.server.coordinator.server_probes import find_cuts, find_slow_servers
+from pullpush.protocol.server_probes import ProbeResult, SlowServer
+from pullpush.server.coordinator.server_probes import find_cuts, find_slow_servers, has_recovered
 from pullpush.server.coordinator.server_verdicts import (
     MAX_RECOVERY_CHECK_COUNT,
     RECOVERED_FACTOR,
@@ -40,7 +40,7 @@ ONE_PER_SITE = create_servers(["a1", "b1", "c1", "d1"])
 AGGREGATORS = [server for server in TWO_PER_SITE if server.role == "aggregator"]
 
 
-def list_slow_names(servers, rates, load=LOAD, get_factor=lambda target: 1):
+def create_transport(servers, rates, get_factor=lambda target: 1):
     """`rates` has those of the hosts and of the sites' links that differ from the defaults."""
     specs = {server.name: server for server in servers}
 
@@ -50,8 +50,13 @@ def list_slow_names(servers, rates, load=LOAD, get_factor=lambda target: 1):
         limits += [rates.get(end.site, SITE_RATE) for end in ends if ends[0].site != ends[1].site]
         return ProbeResult(min(limits) * get_factor(order.target), peak_upload_rate=limits[1])
 
+    return SimpleNamespace(call=call)
+
+
+def list_slow_names(servers, rates, load=LOAD, **options):
     async def collect_names():
-        return {name async for name, _ in find_slow_servers(SimpleNamespace(call=call), servers, load)}
+        transport = create_transport(servers, rates, **options)
+        return {name async for name, _ in find_slow_servers(transport, servers, load)}
 
     return asyncio.run(collect_names())
 
@@ -74,12 +79,20 @@ def test_two_slow_hosts_are_found():
         (TWO_PER_SITE, {"d2": HOST_RATE / 2.5}),
         (TWO_PER_SITE, {"d": 1e6}),  # Borrowing would send all of the site's uploads over its slow link.
         (ONE_PER_SITE, {"d": 1e6}),
+        (ONE_PER_SITE, {"d": SITE_RATE / 4}),
         (TWO_PER_SITE, {"d1": 20e6, "d2": 20e6}),
         (create_servers(["a1", "b1"]), {"a1": 1e6}),  # No third host can tell which of the two is slow.
     ],
 )
 def test_no_server_is_slow_without_a_much_faster_substitute(servers, rates):
     assert list_slow_names(servers, rates) == set()
+
+
+def test_only_aggregator_is_found_although_its_probes_get_a_small_share_of_its_link():
+    def get_factor(target):
+        return 0.2 if target == "aggregator-d1" else 1
+
+    assert list_slow_names(ONE_PER_SITE, {"d1": 1e6}, get_factor=get_factor) == {"aggregator-d1"}
 
 
 def test_slow_link_that_does_not_delay_a_round_is_ignored():
@@ -102,6 +115,16 @@ def test_rate_at_which_a_server_recovers_is_well_above_that_at_which_it_is_slow(
     rates = [HOST_RATE / 1.02**exponent for exponent in range(400)]
     highest_slow_rate = max(rate for rate in rates if load.is_slower(rate, HOST_RATE))
     assert load.is_slower(1.3 * highest_slow_rate, HOST_RATE, RECOVERED_FACTOR)
+
+
+@pytest.mark.parametrize(
+    ("rates", "expected"),
+    [({"d2": 1e6}, False), ({"d2": 10e6}, False), ({}, True), ({server.host: 10e6 for server in TWO_PER_SITE}, True)],
+)
+def test_recovery_is_relative_to_the_present_rate_of_the_substitute(rates, expected):
+    *others, target = AGGREGATORS
+    finding = SlowServer(1e6, "aggregator-d1", SITE_RATE)
+    assert asyncio.run(has_recovered(create_transport(AGGREGATORS, rates), target, finding, others, LOAD)) == expected
 
 
 def test_each_relapse_doubles_the_checks_for_a_recovery():

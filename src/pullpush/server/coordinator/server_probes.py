@@ -9,7 +9,13 @@ from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.config import ServerSpec
 from pullpush.protocol import routes
 from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, SlowServer
-from pullpush.server.coordinator.server_verdicts import Load, is_host_bottleneck, plan_comparison, select_witness
+from pullpush.server.coordinator.server_verdicts import (
+    RECOVERED_FACTOR,
+    Load,
+    is_host_bottleneck,
+    plan_comparison,
+    select_witness,
+)
 from pullpush.server.link_meter import ECHO_TIMEOUT_SECONDS, MAX_PROBE_SECONDS, find_unreachable_servers
 from pullpush.transport.client import Transport
 
@@ -20,7 +26,7 @@ UNCLEAR_CONFIRMATION_COUNT = 6
 """For a server that is less than CLEAR_FACTOR times slower, as a busy one can be for some seconds."""
 
 
-async def probe_server(
+async def _probe_server(
     transport: Transport, witness: ServerSpec | None, target: ServerSpec, load: Load
 ) -> ProbeResult | None:
     """Returns None unless both servers answer."""
@@ -34,7 +40,7 @@ async def probe_server(
 async def _measure_rates(transport: Transport, servers: Sequence[ServerSpec], load: Load) -> dict[ServerSpec, float]:
     """Probes all `servers` at once, inside their sites if possible. A rate is low if either end is slow."""
     results = await gather_all(
-        probe_server(transport, select_witness(target, [*servers[index:], *servers[:index]]), target, load)
+        _probe_server(transport, select_witness(target, [*servers[index:], *servers[:index]]), target, load)
         for index, target in enumerate(servers)
     )
     return {server: result.rate for server, result in zip(servers, results, strict=True) if result}
@@ -50,18 +56,19 @@ async def _compare_server(
     is_borrowing = suspect.role == "aggregator" and substitute.site != suspect.site
     best_rate, worst_rate = 0.0, math.inf
     for count in range(1, UNCLEAR_CONFIRMATION_COUNT + 1):
-        own = await probe_server(transport, witness, suspect, load)
-        if not own or (is_borrowing and not is_host_bottleneck(own.rate, own.peak_upload_rate)):
-            return None
-        other = await probe_server(transport, witness, substitute, load)
-        if other is None:
+        own = await _probe_server(transport, witness, suspect, load)
+        other = own and await _probe_server(transport, witness, substitute, load)
+        if not (own and other):
             return None
         best_rate, worst_rate = max(best_rate, own.rate), min(worst_rate, other.rate)
+        finding = SlowServer(best_rate, substitute.name, worst_rate)
         if not load.is_slower(best_rate, worst_rate):
+            return None
+        if is_borrowing and not is_host_bottleneck(finding, own.peak_upload_rate, load):
             return None
         if count >= CONFIRMATION_COUNT and CLEAR_FACTOR * best_rate < worst_rate:
             break
-    return SlowServer(best_rate, substitute.name, worst_rate)
+    return finding
 
 
 async def find_slow_servers(
@@ -76,6 +83,24 @@ async def find_slow_servers(
         if finding := await _compare_server(transport, suspect, rates, names, load):
             del rates[suspect]
             yield suspect.name, finding
+
+
+async def has_recovered(
+    transport: Transport, target: ServerSpec, finding: SlowServer, servers: Sequence[ServerSpec], load: Load
+) -> bool:
+    """Returns whether `target` is fast enough in one probe, or has no substitute left among `servers`."""
+    if not (comparison := plan_comparison(target, dict.fromkeys(servers, 0.0), set())):
+        return True
+    if not (own := await _probe_server(transport, comparison.witness, target, load)):
+        return False
+    reference_rate = finding.substitute_rate
+    # The substitute may have slowed since. Its probe is the expensive one, so it waits for an improvement.
+    is_unclear = own.rate > RECOVERED_FACTOR * finding.rate and load.is_slower(
+        own.rate, reference_rate, RECOVERED_FACTOR
+    )
+    if is_unclear and (other := await _probe_server(transport, *comparison, load)):
+        reference_rate = other.rate
+    return not load.is_slower(own.rate, reference_rate, RECOVERED_FACTOR)
 
 
 async def check_pairs(transport: Transport, pairs: Iterable[tuple[str, str]]) -> dict[tuple[str, str], bool]:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Hashable, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from pullpush.config import ServerSpec
+from pullpush.protocol.server_probes import SlowServer
 
 SLOW_FACTOR = 3
 RECOVERED_FACTOR = 2
@@ -13,6 +14,7 @@ RECOVERED_FACTOR = 2
 MIN_DELAY_SECONDS = 0.5
 MIN_DELAY_FRACTION = 0.1
 """Of a round. A server that adds less than this, or than MIN_DELAY_SECONDS, is not slow at any rate."""
+SUSTAINED_UPLOAD_SECONDS = 2.0
 THROUGHPUT_FRACTION = 0.9
 RECOVERY_CHECK_COUNT = 3
 MAX_RECOVERY_CHECK_COUNT = 96
@@ -57,12 +59,17 @@ def plan_comparison(suspect: ServerSpec, rates: Mapping[ServerSpec, float], susp
     return None
 
 
-def is_host_bottleneck(rate: float, peak_upload_rate: float) -> bool:
-    """Returns whether an aggregator's workers are limited to about `rate` too, or no longer upload at all.
+def is_host_bottleneck(finding: SlowServer, peak_upload_rate: float, load: Load) -> bool:
+    """Returns whether an aggregator's workers upload slowly too, or no longer upload at all.
 
-    If they upload faster, what is slow is the link between the sites, which a borrowed aggregator would load more.
+    If not, what is slow is the link between the sites, which a borrowed aggregator would load more.
     """
-    return peak_upload_rate < RECOVERED_FACTOR * rate
+    if peak_upload_rate < RECOVERED_FACTOR * finding.rate:
+        return True
+    # The host's other servers share its link, so a probe can be much slower than the peak. A short burst of uploads
+    # has a low peak on any link.
+    is_sustained = load.byte_count > SUSTAINED_UPLOAD_SECONDS * peak_upload_rate
+    return is_sustained and load.is_slower(peak_upload_rate, finding.substitute_rate)
 
 
 def select_cut_aggregators(

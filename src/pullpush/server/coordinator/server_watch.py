@@ -17,14 +17,13 @@ from pullpush.protocol.server_probes import ServerFindings, SlowServer
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.eligibility import Eligibility
 from pullpush.server.coordinator.exchange import EXCHANGE_SLACK_SECONDS
-from pullpush.server.coordinator.server_probes import check_pairs, find_cuts, find_slow_servers, probe_server
+from pullpush.server.coordinator.server_probes import check_pairs, find_cuts, find_slow_servers, has_recovered
 from pullpush.server.coordinator.server_verdicts import (
-    RECOVERED_FACTOR,
+    THROUGHPUT_FRACTION,
     Load,
     RecoveryChecks,
     ThroughputHistory,
     select_cut_aggregators,
-    select_witness,
 )
 from pullpush.server.coordinator.term import Term
 
@@ -85,7 +84,7 @@ class ServerWatch:
         return Load(byte_count, statistics.median([member.train_seconds for member in run.head.sealed] or [0]))
 
     async def _watch_rounds(self) -> None:
-        """Asks for a survey when a round is overdue, or has committed fewer steps per second than the recent ones."""
+        """Asks for a survey when a round is overdue, lacks many workers, or has a low throughput."""
         collector, run = self._collector, self._term.run
         history = ThroughputHistory()
         timeout_seconds = run.head.next_deadline_seconds and OVERDUE_FACTOR * run.head.next_deadline_seconds + 1
@@ -98,7 +97,7 @@ class ServerWatch:
             timeout_seconds = OVERDUE_FACTOR * seconds + 1
             accepted_fraction = len(run.head.sealed) / max(len(collector.fleet.connected), len(run.head.sealed))
             step_count = statistics.median(member.steps for member in run.head.sealed)
-            if history.add_round(accepted_fraction * step_count / seconds):
+            if history.add_round(accepted_fraction * step_count / seconds) or accepted_fraction < THROUGHPUT_FRACTION:
                 self._is_survey_due.set()
 
     async def _run_surveys(self) -> None:
@@ -147,22 +146,18 @@ class ServerWatch:
             healed = {
                 pair for pair in findings.cuts if not names >= set(pair) or checks.add_check(pair, results.get(pair))
             }
-            recovered = {
-                name
-                for name, finding in findings.slow_servers.items()
-                if name not in names or checks.add_check(name, await self._is_fast(name, finding))
-            }
+            recovered = set(findings.slow_servers.keys() - names)
+            for name, finding in findings.slow_servers.items():
+                if target := self._term.config.servers.get(name):
+                    servers, load = self._list_servers(), self._estimate_load()
+                    if checks.add_check(name, await has_recovered(self._transport, target, finding, servers, load)):
+                        recovered.add(name)
             await self._change_findings(
                 lambda old: ServerFindings(
                     {name: finding for name, finding in old.slow_servers.items() if name not in recovered},  # noqa: B023
                     old.cuts - healed,  # noqa: B023
                 )
             )
-
-    async def _is_fast(self, name: str, finding: SlowServer) -> bool:
-        load, target = self._estimate_load(), self._term.config.servers[name]
-        result = await probe_server(self._transport, select_witness(target, self._list_servers()), target, load)
-        return result is not None and not load.is_slower(result.rate, finding.substitute_rate, RECOVERED_FACTOR)
 
     async def _change_findings(self, change: Callable[[ServerFindings], ServerFindings]) -> None:
         """Tells the standbys first, since a finding about this coordinator ends its term."""
