@@ -73,3 +73,8 @@ that the tensor is standardized, or that a forward pass has no side effect. So t
 My first interface took a tensor of probe inputs. A user would naturally pass a batch of the worker's own shard, and each worker's own directions cost 18 points in site-drift.md. Real samples gain nothing over noise, so the worker draws the noise.
 
 A compiled graph does not call hooks that were added later, so the measurement runs under `torch.compiler.set_stance`, which needs torch 2.6.
+
+## Cost
+
+Measured on one CPU core with ResNet-50, batches of 32 and 54 layers: the measurement takes as long as 2.2 steps per round, and less memory than a step. The transformation takes 0.3% of a step.
+On a GPU it adds about three kernel launches per layer and step, and a wait per layer and round; that has not been measured.

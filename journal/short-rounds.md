@@ -43,3 +43,14 @@ Each cell has the final accuracy, and the lowest of eight commits among the firs
 The gain is at most H. My first plan was to delete the limit, since no final accuracy needed it. The first row's fall to 37% shows that the two momenta do oscillate in rounds of a few steps.
 The price of the higher gain is a deeper dip in the first commits of a warm start (ACCURACY-12), by up to 6 points here. The transformer was not run again; its three sizes keep a gain of 1.
 Stored runs keep the values in their manifests.
+
+## H at equal wall-clock time†
+
+64 workers with the preconditioner, for 1,200 s of steps of 26 ms and syncs of 1.1 s (computed).
+
+| H, rounds | 20, 741 | 50, 500 | 100, 324 | 200, 190 |
+|---|--:|--:|--:|--:|
+| `mixture` | 88.0 (83.8) | 88.7 (82.8) | 89.0 (85.7) | 88.8 (85.9) |
+| `cnn` | | 84.5 (80.5) | 84.3 (79.8) | |
+
+50 to 200 are within the noise of each other, and 20 loses, since it spends two thirds of its time in the sync. So the manual recommends 50 to 100 for a sync of about a second. H stays the operator's choice, because the best value depends on the links.
