@@ -76,5 +76,5 @@ A compiled graph does not call hooks that were added later, so the measurement r
 
 ## Cost
 
-Measured on one CPU core with ResNet-50, batches of 32 and 54 layers: the measurement takes as long as 2.2 steps per round, and less memory than a step. The transformation takes 0.3% of a step.
+Measured on one CPU core with ResNet-50, batches of 32 and 54 layers: the measurement takes as long as 2.2 steps per round, and less memory than a step. The transformation takes 0.3% of a step on images of 224 x 224, and 3.2% on 64 x 64.
 On a GPU it adds about three kernel launches per layer and step, and a wait per layer and round; that has not been measured.

@@ -2,6 +2,7 @@
 
 import copy
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -20,6 +21,31 @@ class Scale(nn.Module):
 
     def forward(self, inputs):
         return inputs * self.scales
+
+
+class CallCounter(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("count", torch.zeros(()))
+
+    def forward(self, inputs):
+        self.count += 1
+        return inputs
+
+
+class PaddedConvolution(nn.Conv2d):
+    def forward(self, inputs):
+        return super().forward(nn.functional.pad(inputs, (2, 2, 2, 2)))
+
+
+class Caller(nn.Module):
+    def __init__(self, call_layer):
+        super().__init__()
+        self.layer = nn.Linear(8, 2)
+        self.call_layer = call_layer
+
+    def forward(self, inputs):
+        return self.call_layer(self.layer, inputs)
 
 
 def transform_gradient(model, input_shape, gradient):
@@ -42,13 +68,28 @@ def test_gradient_is_multiplied_by_the_clipped_inverse_of_the_input_covariance(m
 
 @pytest.mark.parametrize(("active_count", "expected"), [(0, 1), (1, 0.01)])
 def test_layer_with_few_active_inputs_still_trains(active_count, expected):
-    model = nn.Sequential(Scale(torch.arange(4 * RANK) < active_count), nn.Linear(4 * RANK, 2))
+    model = nn.Sequential(
+        nn.Linear(4 * RANK, 4 * RANK), Scale(torch.arange(4 * RANK) < active_count), nn.Linear(4 * RANK, 2)
+    )
     result = transform_gradient(model, (4 * RANK,), torch.ones(2, 4 * RANK))
     assert result[0].tolist() == pytest.approx([expected] + [1] * (4 * RANK - 1), rel=1e-3)
 
 
+@pytest.mark.parametrize(
+    ("model", "input_shape"),
+    [
+        (nn.Conv2d(2, 2, (1, 5), padding="same"), (2, 4, 4)),
+        (nn.Conv2d(2, 2, 3, padding="same", dilation=3), (2, 2, 2)),
+        (PaddedConvolution(2, 2, 5), (2, 2, 2)),
+        (Caller(lambda layer, inputs: layer(input=inputs)), (np.int64(8),)),
+    ],
+)
+def test_unusual_layer_gets_a_basis(model, input_shape):
+    assert len(Preconditioner(model, input_shape).bases) == 1
+
+
 def test_measurement_changes_no_buffer_mode_or_generator():
-    model = nn.Sequential(create_classifier(), nn.Dropout(), nn.Linear(4, 4).eval())
+    model = nn.Sequential(create_classifier(), nn.Dropout(), CallCounter(), nn.Linear(4, 4).eval())
     state, random_state = copy.deepcopy(model.state_dict()), torch.get_rng_state()
     modes = [module.training for module in model.modules()]
     assert len(Preconditioner(model, (8,)).bases) == 3
@@ -80,6 +121,7 @@ def test_bases_depend_only_on_the_weights(variant):
         (nn.Linear(8, 2), (7,), r"input_shape=\(7,\) does not fit.*\(128, 7\).*cannot be multiplied"),
         (nn.Sequential(nn.Embedding(3, 8), nn.Linear(8, 2)), (5,), "one floating-point tensor"),
         (nn.Conv1d(8, 2, 1), (8, 3), "no effect"),
+        (Caller(lambda layer, inputs: inputs @ layer.weight.T), (8,), "no effect"),
     ],
 )
 def test_shape_that_does_not_fit_is_refused_before_joining(model, input_shape, message):

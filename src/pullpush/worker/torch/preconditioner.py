@@ -6,7 +6,8 @@ only the script knows what its model accepts. Turn it on for skewed shards: jour
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from numbers import Integral
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -35,12 +36,19 @@ def _draw_noise(*shape: int) -> Tensor:
     return torch.randn(shape, generator=torch.Generator().manual_seed(0), dtype=torch.float32, device="cpu")
 
 
+def _compute_padding(layer: nn.Conv2d, inputs: Tensor, axis: int) -> int:
+    """Returns at least enough for one patch, since a subclass may pad in its `forward`."""
+    extent = layer.dilation[axis] * (layer.kernel_size[axis] - 1) + 1
+    padding = layer.padding[axis] if isinstance(layer.padding, tuple) else extent // 2 * (layer.padding == "same")
+    return max(padding, (extent - inputs.shape[2 + axis] + 1) // 2)
+
+
 def _unfold_inputs(layer: nn.Linear | nn.Conv2d, inputs: Tensor) -> Tensor:
     """Returns the vectors that `layer` multiplies by its weight, as rows: at most about _MAX_ROW_COUNT of them."""
     if isinstance(layer, nn.Conv2d):
         inputs = inputs.reshape(-1, *inputs.shape[-3:])
         sample_count = 1 + _MAX_ROW_COUNT * layer.stride[0] * layer.stride[1] // inputs[0, 0].numel()
-        padding = layer.padding if isinstance(layer.padding, tuple) else layer.kernel_size[0] // 2
+        padding = _compute_padding(layer, inputs, axis=0), _compute_padding(layer, inputs, axis=1)
         inputs = nn.functional.unfold(
             inputs[:sample_count], layer.kernel_size, layer.dilation, padding, layer.stride
         ).mT
@@ -69,7 +77,9 @@ class Preconditioner:
     """Covers the weights of `nn.Linear` and of `nn.Conv2d` without groups. It carries no state between rounds."""
 
     def __init__(self, model: nn.Module, input_shape: Sequence[int]) -> None:
-        is_shape = isinstance(input_shape, Sequence) and all(isinstance(size, int) and size > 0 for size in input_shape)
+        is_shape = isinstance(input_shape, Sequence) and all(
+            isinstance(size, Integral) and size > 0 for size in input_shape
+        )
         if not (is_shape and input_shape):
             raise ConfigError(
                 f"input_shape must be the shape of one sample, such as (3, 224, 224), got {input_shape!r}"
@@ -95,12 +105,16 @@ class Preconditioner:
                 f"input_shape={tuple(input_shape)} does not fit the model, which must accept one floating-point tensor "
                 f"of shape {tuple(self._noise.shape)} in evaluation mode: {type(error).__name__}: {error}"
             ) from error
+        if not self.bases:
+            raise ConfigError("input_shape has no effect: the model called no nn.Linear or nn.Conv2d; leave it out")
 
     def measure_inputs(self) -> None:
         """Call while the module holds the committed model. Runs it on Gaussian noise, in evaluation mode."""
         self.bases = {}
+        # Some layers, such as the observers of quantization, change their buffers in evaluation mode too.
+        buffers = {name: buffer.clone() for name, buffer in self._model.named_buffers()}
         modes = {module: module.training for module in self._model.modules()}
-        hooks = [layer.register_forward_pre_hook(self._record_basis) for layer in self._layers]
+        hooks = [layer.register_forward_pre_hook(self._record_basis, with_kwargs=True) for layer in self._layers]
         self._noise = noise = self._noise.to(self._layers[0].weight)
         device = noise.device
         try:
@@ -108,7 +122,7 @@ class Preconditioner:
                 module.training = False
             # A compiled graph would not call the hooks. The script's loop may run under autocast.
             with torch.no_grad(), torch.compiler.set_stance("force_eager"), torch.autocast(device.type, enabled=False):
-                self._model(noise.clone())
+                torch.func.functional_call(self._model, buffers, (noise.clone(),))
         finally:
             for module, is_training in modes.items():
                 module.training = is_training
@@ -123,6 +137,7 @@ class Preconditioner:
                 if (basis := self.bases.get(weight)) and (gradient := weight.grad) is not None:
                     gradient += (gradient.flatten(1) @ basis.directions @ basis.changes).view(gradient.shape)
 
-    def _record_basis(self, layer: nn.Linear | nn.Conv2d, arguments: tuple[Tensor, ...]) -> None:
-        if arguments and arguments[0].numel() and (basis := _compute_basis(_unfold_inputs(layer, arguments[0]))):
+    def _record_basis(self, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+        inputs = next(iter((*arguments, *options.values())))
+        if inputs.numel() and (basis := _compute_basis(_unfold_inputs(layer, inputs))):
             self.bases[layer.weight] = Basis(*(matrix.to(layer.weight.dtype) for matrix in basis))
