@@ -18,8 +18,8 @@ def find_url_problem(text: str) -> str | None:
         return None
     scheme = text.partition(":")[0].strip()
     return (
-        f"{scheme}:... is a URL, and only an archive or an exported model can be at one, given as a string in the form "
-        f"scheme://...; use a local path here, or write ./{scheme}:... for a local path of that name"
+        f"{scheme}:... is a URL, and only `archive`, `verify`, `export` and --initial-model take one, as scheme://...; "
+        f"`pullpush archive URL DIRECTORY` downloads an archive, or write ./{scheme}:... for a local path of that name"
     )
 
 

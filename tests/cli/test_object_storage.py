@@ -99,6 +99,10 @@ def test_export_to_a_url_replaces_only_an_earlier_export(storage, url):
         run_command("export", STORED_RUN, "--round", 3, "--output", url)
     with pytest.raises(ConfigError, match="names a directory"):
         run_command("export", STORED_RUN, "--output", f"{url}/")
+    with pytest.raises(ConfigError, match="is a file, and an archive is a directory"):
+        run_command("archive", STORED_RUN, url)
+    with pytest.raises(ConfigError, match="cannot be accessed"):
+        run_command("archive", STORED_RUN, "s3://Invalid_Bucket/night")
     assert storage.client.cat_file(url) == content
     run_command("export", STORED_RUN, "--round", 3, "--output", url, "--overwrite")
     assert storage.client.cat_file(url) != content

@@ -51,7 +51,7 @@ def test_each_path_parameter_of_each_command_refuses_a_url(command_name, name):
 def test_refused_url_exits_with_2_and_does_not_print_its_password():
     result = run_pullpush("report", STORED_RUN, "--output", "unknown://user:secret@host/night", expected_code=2)
     assert "unknown:... is a URL" in result.stderr and "secret" not in result.stderr
-    result = run_pullpush("archive", STORED_RUN, "unknown://user:secret@host/night?token=secret", expected_code=2)
+    result = run_pullpush("archive", STORED_RUN, "unknown://user:secret@host/night", expected_code=2)
     assert "unknown://host/night cannot be opened" in result.stderr and "secret" not in result.stderr
     assert not os.listdir()
 
@@ -73,7 +73,7 @@ def test_each_path_argument_of_the_api_refuses_a_url(url):
     assert not os.listdir()
 
 
-@pytest.mark.parametrize("url", [*MALFORMED_URLS, "zip://a::unknown://b/c.zip", URL])
+@pytest.mark.parametrize("url", [*MALFORMED_URLS, "zip://a::unknown://b/c.zip", "unknown://", f"{URL}?a=1", URL])
 def test_archive_and_export_refuse_a_url_at_which_nothing_would_be_stored(url):
     with pullpush.Client(STORED_RUN) as client:
         for function in (pullpush.Client, client.archive, client.export):

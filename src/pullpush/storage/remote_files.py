@@ -1,6 +1,7 @@
 """Files at an fsspec URL, such as s3://bucket/night. Credentials come from where that file system looks for them."""
 
 import contextlib
+import errno
 import os
 import posixpath
 import re
@@ -17,7 +18,7 @@ _URL_PATTERN = re.compile(r"(?P<scheme>[a-z][a-z0-9+.-]*)://(?P<user>[^/?#]*@)?(
 
 
 class RemoteLocation:
-    """A file or a directory. Raises ConfigError if access is denied, and UnavailableError for any other failure.
+    """A file or a directory. Raises ConfigError if access is denied or the name is invalid, else UnavailableError.
 
     No message has the URL's password or query.
     """
@@ -50,9 +51,15 @@ class RemoteLocation:
         try:
             yield posixpath.join(self._root, name) if name else self._root
         except Exception as error:
-            is_permanent = isinstance(error, PermissionError | FileNotFoundError | NotImplementedError)
+            is_invalid = isinstance(error, OSError) and error.errno == errno.EINVAL
+            is_permanent = is_invalid or isinstance(error, PermissionError | FileNotFoundError | NotImplementedError)
             message = f"{posixpath.join(str(self), name).rstrip('/')} cannot be accessed: {self._describe_error(error)}"
             raise (ConfigError if is_permanent else UnavailableError)(message) from None
+
+    def is_file(self) -> bool:
+        """Returns whether this location is an existing file."""
+        with self._access("") as path:
+            return bool(self._file_system.isfile(path))
 
     def list_names(self, directory: str = "") -> list[str]:
         """Returns the names in `directory`, or none if it is missing."""
@@ -90,6 +97,10 @@ def parse_location(location: str | os.PathLike[str] | RemoteLocation) -> Locatio
         return Path(location.partition("://")[2]).expanduser().absolute()
     if scheme == "memory" or "::" in url["path"].partition("/")[2] or "://" in url["path"]:
         raise ConfigError(f"{scheme}:... is a URL in memory or a chain of URLs, which may store nothing durably")
+    if not url["path"].strip("/"):
+        raise ConfigError(f"{scheme}:... is a URL without a bucket or a host")
+    if url["query"] and scheme not in ("http", "https"):
+        raise ConfigError(f"{scheme}:... is a URL with a `?`, and the file system would ignore what follows it")
     return RemoteLocation(url)
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.config import CLUSTER_FILE_NAME
-from pullpush.errors import IntegrityError
+from pullpush.errors import ConfigError, IntegrityError
 from pullpush.protocol.records import Commit, Record
 from pullpush.revocation_files import EARLIER_VERSION_PATTERNS
 from pullpush.storage.archive import EVALUATIONS_FILE_NAME, INDEX_FILE_NAME
@@ -33,13 +33,16 @@ class RemoteStore(Store):
     """Reads and writes the rounds' files at the URL. `directory` is a temporary copy of the small files beside them."""
 
     def __init__(self, remote: RemoteLocation) -> None:
+        names = remote.list_names()
+        if remote.is_file():
+            raise ConfigError(f"{remote} is a file, and an archive is a directory")
         self._remote = remote
         self._temporary_directory = tempfile.TemporaryDirectory(prefix="pullpush-")
         super().__init__(Path(self._temporary_directory.name))
         self.location = str(remote)
         self.rounds_directory.mkdir()
         self._published: dict[str, bytes] = {}
-        for name in remote.list_names():
+        for name in names:
             is_mirrored = any(fnmatch.fnmatchcase(name, pattern) for pattern in _MIRRORED_PATTERNS)
             if is_mirrored and (content := remote.read_file(name)) is not None:
                 (self.directory / name).write_bytes(content)
