@@ -79,9 +79,9 @@ Seconds added to the round, with the hosts' packets dropped from the seal on (`b
 
 | Lost | Before | After |
 |---|--:|--:|
-| An aggregator | 4.4 | 1.2, 1.2 |
-| The leader's host | 3.3, 3.4 | 1.6, 1.7 |
-| The leader's site | 4.8 | 4.1 |
+| An aggregator | 4.4 | 1.2, 1.2, 1.3 |
+| The leader's host | 3.3, 3.4 | 1.6, 1.7, 1.3, 2.0 |
+| The leader's site | 4.8 | 4.1, 3.5, 3.6 |
 
 A lost site costs more since its workers still look connected: the leader waits 0.7 s for its second aggregator, and 1.75 s for workers that may be sending again. etcd's election timeout stayed at 1 s.
 The reference job was not run. Its resent slice and its repeated exchange add about 1 s (computed), so a site's 5 s is not shown there.
