@@ -182,6 +182,25 @@ def test_replay_sees_the_fleet_with_which_the_worker_started(recorded, claimed_c
     assert recorded.audit(claim={"worker_count": claimed_count}, script=check_fleet_and_train).outcome == "match"
 
 
+@pytest.mark.parametrize(("claimed_steps", "expected_steps"), [(0, 3), (8, 8), (1000, 8)])
+def test_replay_of_a_shortened_round_has_the_workers_local_steps(recorded, claimed_steps, expected_steps):
+    async def shorten_round(contribution, inputs):
+        replayed = await recorded.write_inputs(contribution, inputs)
+        return replace(replayed, parent=replace(replayed.parent, next_local_steps=3))
+
+    def check_steps_and_train(index):
+        def begin(local_round, current, begin=LocalRound.begin):
+            assert current.local_steps == expected_steps
+            begin(local_round, current)
+
+        LocalRound.begin = begin
+        train("sgd", {}, index)
+
+    cache = SimpleNamespace(slicing=recorded.slicing, write_inputs=shorten_round)
+    report = recorded.audit(claim={"local_steps": claimed_steps}, script=check_steps_and_train, cache=cache)
+    assert report.outcome == "match", report.detail
+
+
 def test_state_cannot_set_an_option_of_the_optimizer(recorded):
     """With `maximize`, every later round would ascend, and replay exactly."""
     structure = json.loads(recorded.state.arrays["optimizer.structure"].tobytes())

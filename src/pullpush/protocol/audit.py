@@ -35,6 +35,8 @@ class ReplayClaim(Struct, frozen=True, kw_only=True):
     worker_count: Annotated[int, Meta(ge=0, le=2**20)] = 0
     """The WORLD_SIZE with which the worker's process started. Workers may have been added since."""
 
+    local_steps: Annotated[int, Meta(ge=0, le=2**32)] = 0
+    """The worker's `Round.local_steps`, which exceeds the commit's if `min_local_steps` was raised in a short round."""
     draw_digest: Annotated[str, Meta(max_length=16)] = ""
     """Of the global generators after each step. A replay that drew other numbers convicts nobody."""
     batch_digest: Annotated[str, Meta(max_length=16)] = ""

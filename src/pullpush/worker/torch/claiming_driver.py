@@ -42,6 +42,7 @@ class ClaimingDriver(RoundDriver):
             environment_hash=environment_hash,
             gain_factor=local_round.round.gain_factor,
             worker_count=get_world_size(self._array_worker.config),
+            local_steps=local_round.round.local_steps,
             draw_digest=self._draw_digest,
             batch_digest=local_round.batch_digest,
         )

@@ -32,14 +32,15 @@ class OfflineDriver(ClaimingDriver):
 
     _array_worker: OfflineWorker
 
-    def _create_round(self, parent: Commit, gain_factor: float, min_local_steps: int) -> Round:
+    def _create_round(self, parent: Commit, gain_factor: float, min_local_steps: int, claimed_steps: int = 0) -> Round:
         worker = self._array_worker
+        run_steps = worker.config.run.local_steps
         worker.parent = parent
         return create_round(
             parent,
             worker.arrays,
             worker.config.run.rounds,
-            local_steps=parent.next_local_steps or worker.config.run.local_steps,
+            local_steps=min(max(parent.next_local_steps or run_steps, claimed_steps), run_steps),
             min_local_steps=min_local_steps,
             gain_factor=gain_factor,
         )
@@ -77,7 +78,9 @@ class ReplayDriver(OfflineDriver):
         worker.inputs.read_model(replayed.parent, worker.arrays.committed)
         # A calibration claims the worker's `min_local_steps`, which the servers have checked against their own.
         contribution = replayed.contribution
-        current = self._create_round(replayed.parent, contribution.gain_factor, contribution.header.steps)
+        current = self._create_round(
+            replayed.parent, contribution.gain_factor, contribution.header.steps, replayed.claim.local_steps
+        )
         if is_first and (problem := self._load_state(replayed, current)):
             self._exit_with_result(ReplayResult(outcome="missing_state", detail=f"round {current.number}: {problem}"))
         self._begin_steps(current)
