@@ -31,7 +31,7 @@ def compute_rates(round_number):
     return np.array([first_rate, 0.1 * (round_number > 15), 0.01 ** (round_number // 12 % 2)])
 
 
-def measure_errors(bits, forged_round=None):
+def measure_errors(bits, forged_round=None, idle_round_count=0):
     """Returns each audited worker's error by round. Workers miss rounds, reset and stop early at random."""
     generator = np.random.default_rng(0)
     settings = AlgorithmSettings(upload_bits=bits[0], download_bits=bits[1])
@@ -55,7 +55,9 @@ def measure_errors(bits, forged_round=None):
             worker.begin_round(model, spread)
             if index in sealed:
                 gradient = biases[index] + generator.standard_t(3, len(model))
-                worker.local += np.repeat(rate_sums[index, BLOCK_TENSORS], BLOCK_SIZE) * (gradient + worker.correction)
+                if index == 0 or number > idle_round_count:
+                    rates = np.repeat(rate_sums[index, BLOCK_TENSORS], BLOCK_SIZE)
+                    worker.local += rates * (gradient + worker.correction)
                 worker.record_work(rate_sums[index], fractions[index])
                 payloads.append(worker.encode_update())
         measurements = [
@@ -108,6 +110,12 @@ def test_honest_corrections_stay_within_the_tolerance(bits):
     errors = measure_errors(bits)
     assert len(errors) > 500
     assert max(errors.values()) < (1e-3 if bits == (32, 32) else 0.7)
+
+
+@pytest.mark.parametrize("bits", [(4, 8), (32, 32)])
+def test_honest_correction_passes_in_a_round_whose_spread_is_zero(bits):
+    """Most updates are zero if their workers have just been reset, and spend a short round on calibrating BatchNorm."""
+    assert max(measure_errors(bits, idle_round_count=3).values()) < 0.7
 
 
 @pytest.mark.parametrize("download_bits", [3, 8])

@@ -21,6 +21,8 @@ _QUANTIZATION_ERRORS = {3: 0.4, 4: 0.7, 8: 0.04, 32: 0.0}
 """By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
 is computed from the update before rounding, so no exact test exists. 3 bits are for aggregates with error feedback:
 their error is 0.2 of the norm, and twice that after a drop of the learning rate."""
+_ROUNDING_ERROR = 1e-4
+"""Of float32 sums, relative to the correction. It is all the tolerance in a round whose spread is 0."""
 _MAX_VALUE = 1e30  # keeps a hostile upload with a hostile rate finite in float32
 
 
@@ -139,11 +141,14 @@ def update_corrections(
 
     # A correction moves an update by its value times the rate summed over H steps.
     tolerances = base_tolerance + np.sqrt(np.square(divisors * bounds).sum(axis=1))
+    expected = histories.corrections[workers]
+    squared_norms = np.einsum("ijk,ijk->ij", expected, expected, dtype=np.float64)
+    tolerances += _ROUNDING_ERROR * np.sqrt((np.square(divisors) * squared_norms).sum(axis=1))
     tolerances *= 1 + histories.correction_uncertainties[workers]
     scales = np.minimum(divisors / (tolerances[:, None] + 1e-100), _MAX_VALUE).astype(np.float32)
     declines = _divide(peak_rates, divisors, 1.0)
     gain_ratios = np.maximum((declines / np.median(declines, axis=0)).max(axis=1), 1)
-    return ExpectedCorrections(histories.corrections[workers], scales, gain_ratios)
+    return ExpectedCorrections(expected, scales, gain_ratios)
 
 
 def measure_correction_error(audit: Audit, tensor_sketches: Floats) -> float:
