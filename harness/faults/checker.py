@@ -289,7 +289,7 @@ def check_drift_gain(evidence):
         if event.worker >= stored.membership.worker_count:
             continue
         # The aggregate holds `weight` times the worker's mark, so u - d is (weight - 1) d there.
-        weight = stored.average.weight_ranges.get(event.worker, [0])[0]
+        weight = stored.average.peak_weights.get(event.worker, 0)
         factor = event.correction_step / (evidence.get_drift_gain() * (weight - 1))
         expected = get_gain_factors(stored.membership.worker_count)[event.worker]
         # A worker takes its factor when it begins a round, whose membership can change until the commit.

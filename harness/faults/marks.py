@@ -41,6 +41,8 @@ class Average(Struct):
     shared_range: tuple[float, float]
     weight_ranges: dict[int, tuple[float, float]]
     buffer_mark: int
+    peak_weights: dict[int, float] = {}
+    """At the largest value of each worker's first mark, so with that value's quantization error."""
 
 
 def _get_scales(tensors):
@@ -129,7 +131,9 @@ def measure_average(aggregate, worker_count, round_number, workers):
     # An upload's quantization error is orthogonal to its block.
     products = np.stack([np.abs(aggregate[name][first_block:][:worker_count]) @ _MAGNITUDES for name in TENSOR_NAMES])
     weight_ranges = {worker: _get_range(products[:, worker] / (_MAGNITUDES @ _MAGNITUDES)) for worker in workers}
-    return Average(_get_range(bounds), weight_ranges, int(aggregate["worker_mark"][0]))
+    peaks = np.abs(aggregate[TENSOR_NAMES[0]][first_block:, _MAGNITUDES.argmax()]) / _MAGNITUDES.max()
+    peak_weights = {worker: float(peaks[worker]) for worker in workers}
+    return Average(_get_range(bounds), weight_ranges, int(aggregate["worker_mark"][0]), peak_weights)
 
 
 def _get_range(values):

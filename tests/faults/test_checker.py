@@ -56,7 +56,9 @@ def create_observation(actor, source, number, time, **fields):
 
 
 def create_average(number, shared_range=(1, 1), weight_range=(0.5, 0.5), median_worker=0):
-    return marks.Average(shared_range, {0: (0.5, 0.5), 1: weight_range}, 10 * number + median_worker)
+    return marks.Average(
+        shared_range, {0: (0.5, 0.5), 1: weight_range}, 10 * number + median_worker, {0: 0.5, 1: weight_range[0]}
+    )
 
 
 class History:
