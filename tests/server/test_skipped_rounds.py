@@ -7,11 +7,14 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from pullpush.config import RunSettings
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
+from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.protocol.membership_changes import check_absent_copies, check_round_copies, plan_replica_change
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds
 from pullpush.server.replica.chain import Chain
+from pullpush.server.replica.service import Replica
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.store import Store
 from tests.inspection.histories import fork_history, read_files, read_records, truncate_history
@@ -188,3 +191,31 @@ def test_removed_replica_counts_until_the_new_majority_has_every_round_that_exis
     names = (*REPLICAS[:2], added.name)
     planned, _ = plan_replica_change(membership, REPLICAS, REPLICAS, names, count_copies(*held))
     assert planned.replicas == (names if is_changed else REPLICAS)
+
+
+def test_background_copy_waits_until_the_replica_has_the_leaders_round(tmp_path):
+    async def copy_while_behind(config):
+        replica = Replica(config, "replica-0")
+        chain, copied_rounds = replica._chain, []
+
+        async def record_copy(slicing, round_number):
+            copied_rounds.append((round_number, chain.head_round))
+
+        chain.source.repair_round = record_copy
+        await chain.load()
+        chain.missing.add_rounds([1])
+        replica._state.is_ready = True
+        await replica._require_ready(RECORDS[6])
+        task = asyncio.create_task(replica._copy_missing_rounds())
+        await asyncio.sleep(0.1)
+        chain.head = RECORDS[6]
+        chain.changed.notify()
+        while not copied_rounds:
+            await asyncio.sleep(0.01)
+        task.cancel()
+        await replica.transport.close()
+        return copied_rounds
+
+    with LocalCluster.create(tmp_path, RunSettings(rounds=6), worker_count=1) as cluster:
+        copy_run(cluster.config.get_data_directory("replica-0"), 5)
+        assert asyncio.run(copy_while_behind(cluster.config)) == [(1, 6)]

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.protocol.round_copies import describe_rounds, list_ranges
@@ -43,12 +43,19 @@ class MissingRounds:
         cause = f" ({self._error[1]})" if self._error else ""
         return f"still copying {describe_rounds(self.rounds)}{cause}"
 
-    async def copy_rounds(self, source: RepairingSource, slicing: Slicing) -> None:
-        """Tries each round once. The newest go first, since a missing record is checked against its child."""
+    async def copy_rounds(
+        self, source: RepairingSource, slicing: Slicing, wait_for_head: Callable[[], Awaitable[object]] | None = None
+    ) -> None:
+        """Tries each round once, after `wait_for_head`.
+
+        The newest go first, since a missing record is checked against its child.
+        """
         remaining = iter(sorted(self.rounds, reverse=True))
 
         async def copy_remaining() -> None:
             for round_number in remaining:
+                if wait_for_head:
+                    await wait_for_head()
                 await self._copy_round(source, slicing, round_number)
 
         aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))

@@ -39,6 +39,8 @@ from pullpush.storage.replica_source import ReplicaSource
 from pullpush.transport.service import Call, Service
 
 SCRUB_PAUSE_SECONDS = 10.0
+_MAX_YIELD_SECONDS = 10.0
+"""A replica that cannot reach the head still copies the rounds that may be on a minority."""
 MAX_INLINE_LAG = 8
 """A replica this many rounds behind catches up inside the leader's request; further behind, in the background."""
 
@@ -56,6 +58,8 @@ class Replica(Service):
         self._chain = self._state.chain
         self._store = self._chain.store
         self._is_log_confirmed = False
+        self._leader_round = -1
+        """The committed round that a leader has named last."""
         self._incarnation = secrets.token_hex(8)
         ReplicaReads(self._chain, self._state.get_status).add_routes(self)
         serve_evaluations(self, self._store.directory)
@@ -104,10 +108,16 @@ class Replica(Service):
             await asyncio.sleep(SYNC_SECONDS)
 
     async def _copy_missing_rounds(self) -> None:
+        """New rounds need the same link, and go first."""
         chain = self._chain
+
+        async def wait_for_head() -> None:
+            if not await chain.changed.wait_until(lambda: chain.head_round >= self._leader_round, _MAX_YIELD_SECONDS):
+                self._leader_round = -1
+
         while True:
             await chain.changed.wait_until(lambda: chain.missing.rounds and not self._state.is_diverged)
-            await chain.missing.copy_rounds(chain.source, chain.slicing)
+            await chain.missing.copy_rounds(chain.source, chain.slicing, wait_for_head)
 
     async def _scrub_disk(self) -> None:
         chain = self._chain
@@ -122,6 +132,7 @@ class Replica(Service):
     async def _require_ready(self, record: Record | None) -> None:
         if record:
             self._state.check_record(record)
+            self._leader_round = record.round
         await self._chain.changed.wait_until(lambda: self._state.is_ready, SYNC_SECONDS)
         if not self._state.is_ready or (record and record.round > self._chain.head_round + MAX_INLINE_LAG):
             raise UnavailableError(self._state.problem or f"catching up from round {self._chain.head_round}")
