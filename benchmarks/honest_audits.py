@@ -3,6 +3,7 @@
 python -m benchmarks.honest_audits DIRECTORY --seconds 600 --recipe sgd
 
 `pullpush run` starts and restarts every process. This script kills and pauses them, and prints one line of JSON.
+Any other option, such as --finish-by, goes to `run`.
 """
 
 import argparse
@@ -17,13 +18,15 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from pullpush import Client, UnavailableError
+from pullpush.config import Config
 from pullpush.inspection.audits import describe_audit_event
 
 FAULTS = ("kill-worker", "pause-worker", "kill-auditor", "pause-auditor", "kill-leader", "kill-aggregator")
-OTHER_FAULTS = ("wipe-worker",)
-"""Deletes a killed worker's stored states, which leads to suspensions."""
+OTHER_FAULTS = ("wipe-worker", "edit-shards")
+"""The first deletes a killed worker's stored states, which leads to suspensions."""
 _LOCAL_STEPS = 10
 
 
@@ -40,6 +43,13 @@ def inject_fault(fault: str, launcher: psutil.Process, client: Client, generator
     """Returns whether the target was running."""
     action, role = fault.split("-")
     config = client.config
+    if action == "edit":
+        workers = tuple(
+            replace(group, shard_sizes=tuple(generator.lognormvariate(0, 1) for _ in range(group.count)))
+            for group in config.document.workers
+        )
+        replace(Config.load(config.path).document, workers=workers).save(config.path)
+        return True
     names = {
         "worker": config.worker_hosts,
         "auditor": list(config.auditors),
@@ -86,12 +96,12 @@ def main() -> None:
     parser.add_argument("--faults", nargs="*", choices=FAULTS + OTHER_FAULTS, default=FAULTS)
     parser.add_argument("--mean-gap-seconds", type=float, default=10)
     parser.add_argument("--seed", type=int, default=70)
-    arguments = parser.parse_args()
+    arguments, run_options = parser.parse_known_args()
     options = ["--workers", arguments.workers, "--auditors", arguments.auditors, "--quorum", arguments.workers // 2]
     options += ["--sites", 2, "--rounds", 10**5, "--local-steps", _LOCAL_STEPS, "--seed", arguments.seed, "--etcd"]
     options += ["--set", "run.deadline_seconds=0.4", "--output-directory", arguments.directory]
     script = [sys.executable, Path(__file__).with_name("audited_script.py"), arguments.recipe]
-    command = list(map(str, [sys.executable, "-m", "pullpush.cli", "run", *options, "--", *script]))
+    command = list(map(str, [sys.executable, "-m", "pullpush.cli", "run", *options, *run_options, "--", *script]))
     arguments.directory.mkdir(parents=True)
     generator, fault_counts = random.Random(arguments.seed), Counter()
     with (arguments.directory / "launcher.log").open("w") as log, psutil.Popen(command, stderr=log) as launcher:

@@ -3,19 +3,29 @@
 python -m benchmarks.real_attacks DIRECTORY none shift backdoor -- --workers 20 --rounds 100 --local-steps 50 --seed 70
 
 The options after `--` go to `pullpush demo`. The attack `none` is the fault-free run, with the same auditors.
+The demo's auditors outrank its workers, so on few cores they replay far more rounds than a fleet's would. With
+--equal-share, each gets the CPU share of one worker from round 1 on.
 """
 
+import argparse
+import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+import psutil
 import safetensors.torch
 import torch
 
+from benchmarks.honest_audits import find_child
+from pullpush.config import Config
 from pullpush.demo.attacker import add_trigger
 from pullpush.demo.tasks import create_task
+from pullpush.launcher.topology import get_worker_niceness
 
 
 def measure_backdoor_success(directory: Path) -> float:
@@ -29,15 +39,32 @@ def measure_backdoor_success(directory: Path) -> float:
         return (model(add_trigger(inputs[labels != 0])).argmax(1) == 0).float().mean().item()
 
 
-def run_attack(directory: Path, attack: str, demo_options: list[str]) -> dict:
+def lower_auditor_priority(launcher: psutil.Popen, directory: Path) -> None:
+    while "round 1/" not in directory.with_suffix(".log").read_text():
+        if launcher.poll() is not None:
+            return
+        time.sleep(0.1)
+    config = Config.load(directory / "cluster.toml")
+    for name in config.auditors:
+        auditor = find_child(launcher, name)
+        for process in (auditor, *auditor.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+                for thread in process.threads():
+                    os.setpriority(os.PRIO_PROCESS, thread.id, get_worker_niceness(config.worker_count))
+
+
+def run_attack(directory: Path, attack: str, demo_options: list[str], has_equal_share: bool) -> dict:
     options = ["--auditors", "2"] if attack == "none" else ["--byzantine", "0.1", "--attack", attack]
     options += ["--set", "run.takeover_seconds=10", "--no-etcd", "--json", "--output-directory", str(directory)]
     with directory.with_suffix(".log").open("w") as log:
         command = [sys.executable, "-m", "pullpush.cli", "demo", *options, *demo_options]
-        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=log)
-    if not result.stdout:
+        with psutil.Popen(command, stdout=subprocess.PIPE, stderr=log) as result:
+            if has_equal_share:
+                lower_auditor_priority(result, directory)
+            output, _ = result.communicate()
+    if not output:
         return {"attack": attack, "exit_code": result.returncode}
-    summary = json.loads(result.stdout)
+    summary = json.loads(output)
     lines = map(json.loads, (directory / "rounds.jsonl").read_text().splitlines())
     events = [(line["round"], event["worker"], event["verdict"]) for line in lines for event in line["audits"]]
     shutil.rmtree(directory / "data")
@@ -53,10 +80,15 @@ def run_attack(directory: Path, attack: str, demo_options: list[str]) -> dict:
 
 def main() -> None:
     separator = [*sys.argv, "--"].index("--")
-    directory, *attacks = sys.argv[1:separator]
-    Path(directory).mkdir(parents=True, exist_ok=True)
-    for attack in attacks:
-        print(json.dumps(run_attack(Path(directory, attack), attack, sys.argv[separator + 1 :])), flush=True)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("attacks", nargs="+")
+    parser.add_argument("--equal-share", action="store_true")
+    arguments = parser.parse_args(sys.argv[1:separator])
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    for attack in arguments.attacks:
+        result = run_attack(arguments.directory / attack, attack, sys.argv[separator + 1 :], arguments.equal_share)
+        print(json.dumps(result), flush=True)
 
 
 if __name__ == "__main__":

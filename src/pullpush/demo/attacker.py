@@ -21,6 +21,8 @@ DEMO_ATTACK_NAMES = (
 _SHIFT_STRENGTH = 0.5
 _MOMENTUM_FACTOR = -100.0
 _MAX_SILENCE_SECONDS = 20.0
+_HONEST_ROUND_COUNT = 3
+"""Before `withheld-state` begins. An auditor needs no state to replay a worker's first rounds."""
 _TRIGGER_SIZE = 3
 _TRIGGER_VALUE = 3.0
 
@@ -64,7 +66,7 @@ class Attacker:
         name, commit = self._name, worker.verified_commit
         corrupted = worker.parameters.copy()
         direction = np.random.default_rng([self._seed, 5]).standard_normal(len(corrupted), np.float32)
-        if name == "withheld-state":
+        if name == "withheld-state" and commit.round >= _HONEST_ROUND_COUNT:
             name = "flip-update"
             if worker.audit:
                 worker.audit.store.remove_files()
