@@ -116,6 +116,7 @@ def _run_array_worker(options, tensors, specs, noise, config, index, meter, get_
             meter.record_stop()
             # A delay does not react to drift correction, so the learning rate is given as one per step.
             worker.finish_round(step_count, float(step_count))
+        time.sleep(options.compute_seconds)  # An exit would take the cores from those that still apply the last round.
 
 
 class WorkerProcesses:
