@@ -36,7 +36,65 @@ of the `d`. An encoding error in `u` enters every correction alike and stays for
 constant force on the model. Upload errors do not accumulate, because error feedback returns them in the next round. A
 weight that the filter changes unbalances the sum in the same way, which is a reason to keep `drift_decay` well below 1.
 
-## Choice
+## The first choice
 
 The download stays at 8 bits, where the error is 18 times smaller. Untried: error feedback at the owner of a slice, which
 could be dropped on failover, and would probably make 4 bits safe. In the first study, float32 uploads gained nothing over 4 bits.
+
+## Shorter codes
+
+Bits are written up / between sites / down. Release 0.3.0 has 4/8/8, with which 40 to 44 MB left a site per round of ResNet-50. With 4/3/3 it is 15 to 20 MB, and a worker downloads 10 MB in place of 26.
+By itself that took the idle time of 32 workers on capped links from 2.16, 2.10 and 2.16 s to 1.82, 1.92 and 1.90 (round-time.md).
+
+### The quantizer
+
+| Bits | Scale | Squared error over squared norm, Gaussian values |
+|--:|---|--:|
+| 4 | "peak": the peak is level 7 | 0.0159 |
+| 4 | "fitted": the signed peak is level -8, and the scale makes the error orthogonal to the block | 0.0123 |
+| 3 | "fitted", with a step from the block's second and third moments | 0.0398 |
+
+An unreleased revision chose these, with the following findings. Real updates are nearly Gaussian within a block, so a rotation gains at most a fifth of a bit. The least-squares scale has less error but shrinks
+every worker's block alike, which cost a five-round run 1.6 points at 2 bits. Clipping at 4 bits doubles the residual of a persistent update. Uploads of 3 and 2 bits gave an attacker 0.7 and 1.4 points, so they stay at 4.
+
+That revision let the compiler reorder a block's sums, so the bytes depended on the CPU. That breaks replays and the promise of equal bytes. The sums are now in fixed point, which vectorizes and is exact in any order.
+The residual's norms use 32 interleaved partial sums; as one scalar sum they doubled the time of the feedback, from 8 to 16 ms a slice.
+
+A stored run has no `quantizer` in its manifest. It keeps "peak", 8-bit site sums and dither, and resumes with the bytes of release 0.3.0.
+
+### An aggregator's residual
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How many | One for each site sum, the owner's too, and one for the aggregate. A new owner fetches that from the previous one, if that is among the round's sources. | One per aggregator, added to whatever it sends next. Owners move when a site is late, so timing would change the bytes of a fault-free run. |
+| Failed attempts | Each attempt writes its own, and reads that of the attempt which committed the parent. | Updating in place: a failed attempt would consume it, and leak work that is later refused. |
+| A calibration round | It leaves none. | Keeping it: no rule judges that round's updates, so an attacker could steer a part of the next aggregate. |
+| Falling rates, absent and revoked workers | Per block, it is limited to half of the new sum's norm. | Scaling by the learning rate: servers do not know it. |
+| Storage | In memory at 8 bits, for two rounds. With one aggregator a site, that raised its peak from 350 to 420 MB. | On the replicas: the loss is one round's quantization error, which a run without feedback takes in every round. |
+
+The price is that a lost or restarted aggregator changes later bytes. A fleet under 32 workers saves little time, so it keeps 8 bits and the whole promise.
+
+The audit's check of a correction allows 0.4 of the aggregate's norm at 3 bits. The error is 0.2, but a drop of the learning rate doubles it: with 0.2, the largest honest error in the unit test was 0.80 of the tolerance,
+and with 0.4 it is 0.63, while a forged one is at least 1.56. In the simulated audited runs below, which allowed 0.7, it was 0.50.
+
+### Accuracy
+
+Simulated points against release 0.3.0's codecs, paired by seed from 70 on, with the standard error. The limit is a loss of 0.15. A pair of runs differs by about 0.3 from chance alone.
+
+| Task, rule | Workers | Rounds x H | Attack | Seeds | 4/3/3 | Fitted 4/8/8 |
+|---|--:|---|---|--:|--:|--:|
+| `mixture`, filter | 256 | 1,500 x 100 | | 1 | +0.60 | |
+| | | | `dead-units` | 1 | -0.05 | |
+| `mixture`, filter | 64 | 200 x 100 | | 6 | +0.01 ± 0.09 | -0.04 ± 0.10 |
+| | | | `dead-units` | 6 | -0.03 ± 0.11 | -0.11 ± 0.20 |
+| | | | `flip-update` | 6 | **-0.20** ± 0.13 | |
+| | | | `scaled-split-shift` | 6 | +0.52 ± 0.29 | |
+| `cnn`, filter | 64 | 200 x 100 | | 6 | **-0.21** ± 0.18 | |
+| `long-tail`, filter | 64 | 200 x 100 | | 6 | +0.09 ± 0.07 | |
+| `long-tail`, audited | 64 | 200 x 100 | | 8, with seeds 0 and 1 | +0.18 ± 0.08 | |
+| | | | `scaled-split-shift` | 6 | 0.00 ± 0.08 | |
+| `mixture`, filter | 32 | 30 x 100 | | 6 | -0.07 ± 0.12 | |
+| `mixture`, filter | 8 | 30 x 100 | | 6 | -0.03 ± 0.04 | +0.07 ± 0.11 |
+
+The rows with 64 workers or fewer average 0.00 without attackers and +0.07 with them. Two of them are past the limit, each by less than half of its standard error, and two gain as much.
+The unreleased revision had +0.07 ± 0.10 for that CNN with 128 workers.

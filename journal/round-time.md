@@ -195,3 +195,66 @@ them was just as slow, with the same site taking 387 steps in place of 435: its 
 came just before, and its slow site had 369 steps, so it probably has both causes; an earlier one took 15.3 s a round against 15.2.
 
 Comparisons with other systems are in peer-benchmarks.md.
+
+## Idle time, and the ported data path
+
+The figures from here on are measured on one quiet machine with 32 virtual cores, alternated three times, and each cell lists the three runs.
+
+The starting point: `sync_round local --workers 256 --parameters 200000 --compute-seconds 0.5 --rounds 12` had a median sync of 0.315 s on release 0.3.0 and 0.313 s on 744cd1b, with about 10% more CPU time.
+That benchmark used flat arrays over loopback and stopped at the verified commit, so it showed neither the adapter's work nor the bytes. `sync_round capped --resnet` trains ResNet-50 under `pullpush.Worker`,
+in network namespaces with 2 Gbit/s a host and 1 Gbit/s a pair of sites, until the next step. The kernel had no `netem`, so **the links have no latency**.
+
+### The roofline
+
+With 32 workers, a site has one aggregator and one host with eight workers, which is the reference's load on each. But that aggregator also exchanges the whole model, eight times its share in the reference.
+
+| Link of the chain, computed | 4/8/8 bits, s | 4/3/3, s |
+|---|--:|--:|
+| Copy the module, and encode a slice | 0.03 | 0.03 |
+| Upload 107 MB | 0.43 | 0.43 |
+| 249 or 97 MB out of the aggregator, with the exchange | 1.00 | 0.39 |
+| Apply the last slice, hash, start and copy | 0.11 | 0.11 |
+| Total | 1.57 | 0.96 |
+
+### Results
+
+| 32 workers | Idle, s | Sync, s | MB out of the busiest site |
+|---|--:|--:|--:|
+| 744cd1b | 2.40, 2.32, 2.37 | 1.47, 1.42, 1.45 | 43, 44, 44 |
+| Release 0.3.0 | 2.46, 2.44, 2.39 | 1.45, 1.47, 1.47 | 43, 44, 44 |
+| All changes, with 8 bits | 2.16, 2.10, 2.16 | 1.58, 1.50, 1.53 | 44, 44, 43 |
+| With 3 bits | 1.82, 1.92, 1.90 | 1.24, 1.27, 1.22 | 20, 19, 20 |
+
+That is twice the roofline. The 32 workers share one memory: the passes that take 0.30 s of CPU time with four workers take 0.75 s here, and 0.6 s of idle time follows the commit.
+The time from the seal to the stored aggregate is 0.42 s even with four workers, against 0.1 s of transfer. It was not traced. The suspect is the one aggregator, which uses about 0.5 s of CPU time a round.
+
+| 4 workers | Idle, s | Seal to stored, s |
+|---|--:|--:|
+| 744cd1b | 1.07, 0.91, 0.88 | 0.54, 0.47, 0.46 |
+| Release 0.3.0 | 1.04, 1.03, 0.89 | 0.51, 0.49, 0.47 |
+| 3 bits, the replica deriving after the last byte | 0.80, 0.83, 0.79 | 0.42, 0.44, 0.43 |
+| 3 bits | 0.76, 0.77, 0.89 | 0.42, 0.42, 0.48 |
+| 3 bits, with four auditors | 1.91, 1.38, 1.34 | 0.55, 0.56, 0.57 |
+
+With auditors, 29 to 63 MB left a site per round, over only five rounds. That includes a snapshot for the auditor in the site without a replica, and probably one survey of the links.
+
+| Change | Gain by itself |
+|---|---|
+| The replica applies each segment as it arrives. It needs no memory, and holds the chain's lock for one batch at a time. | At most 0.03 s here, inside the noise. On separate machines, an unreleased revision measured 93 to 102 ms from the last byte to the reply before, and 55 to 57 after. |
+| Plans and results use the aggregator's WebSocket. A plan was a request, and cancelling it closed its connection. | It needs latency to show, so it was not measured. That revision had the farthest plan arrive after 52 ms in place of 232. |
+| A site stops owning slices only if it was late in two of three exchanges. | Not measured. A move now also costs a transfer of the residual. |
+| Handshakes run on two threads, started ones first and then the newest. Broadcasts take 128 workers a turn. | Not measured apart. Without them, that revision opened no round with 4,096 workers. |
+| Announcements omit an unchanged head and placement. Omitting every unchanged field would miss a dictionary that changed in place. | 2 KB per worker and announcement (computed) |
+
+### 1,000 workers with 200,000 parameters in 161 tensors
+
+| `local --together --compute-seconds 1.5` | Sync, median, s | Slowest, s | Rule, s | Seal to stored, s | Mean delivery, s |
+|---|--:|--:|--:|--:|--:|
+| 744cd1b | 1.49, 1.47, 1.53 | 3.06, 2.90, 2.93 | 0.52, 0.54, 0.56 | 0.43, 0.38, 0.40 | 0.36, 0.33, 0.35 |
+| Release 0.3.0 | 1.65, 1.63, 1.44 | 3.08, 2.82, 2.67 | 0.59, 0.62, 0.53 | 0.47, 0.41, 0.37 | 0.37, 0.41, 0.35 |
+| All changes, with two slices | 1.50, 1.47, 1.40 | 2.60, 2.85, 2.68 | 0.37, 0.39, 0.35 | 0.38, 0.39, 0.36 | 0.36, 0.35, 0.34 |
+| With one slice | 1.32, 1.38, 1.40 | 2.84, 2.59, 2.54 | 0.35, 0.38, 0.36 | 0.37, 0.35, 0.33 | 0.25, 0.26, 0.27 |
+
+**The target of 0.6 s is missed by a factor of 2.3.** A small slice costs an aggregator about 1.3 ms in two requests, so slices that only spread the owners now need 65,536 values for each worker of a site.
+What remains is serial: 0.5 s until the last of an aggregator's 250 uploads, 0.36 s in the rule, and 0.35 s to store, mostly the rule's state of 36 MB. That state also makes 71 MB leave the leader's site.
+It stays on the commit path, for the reasons in audit-leader.md.
