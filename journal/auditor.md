@@ -57,23 +57,31 @@ The fourth round shows that a reset in a used process equals a new process. With
 | Workers are added, so `WORLD_SIZE` and `config.worker_count` differ | reading | The claim has the count, between that of round 0 and the current one. |
 | A restarted script loads an optimizer's checkpoint, so its reset is private | reading | The initial state's hash is a part of the environment. |
 | A round that stalls ends within an accumulation, and shifts the loop's counter | reading | An audited round ends at a multiple of `batches_per_step`, which the self-test checks. |
+| A worker raises its steps in a round that `finish_by` shortened | reading | The claim has them. |
 | The loop catches a loader's transient error; it switches loaders; it reads a stream | reading | Refused. A replay would have to read a stream from the start of its epoch. |
 
 For skipped validation, three other answers lost. Reseeding in a forward hook misses mixup and breaks `fullgraph=True`. Wrapping `model.train` breaks copies and pickles of the model. Recording with `is_replay` false writes the user's checkpoints, and sees one index only.
 
 ## Cost
 
-Measured on one loaded machine, for ResNet-50 with momentum, whose state is 400 MB (`benchmarks/audit_cost.py`, three runs). The percentages are computed for a round of 13 s.
+Measured on one loaded machine, for ResNet-50 with momentum, whose state is 400 MB (`benchmarks/audit_cost.py`, five runs). The percentages are computed for a round of 13 s.
 
 | | Seconds | Of a round |
 |---|--:|--:|
-| Worker, on the training thread: two copies and a norm | 0.11 to 0.21 on the clock, with more busy processes than cores | 0.9 to 1.6% |
+| Worker, on the training thread: two copies and a norm | 0.08 of CPU time; 0.11 to 0.21 on the clock with more busy processes than cores | 0.6%; 0.9 to 1.6% |
 | Worker, in the background: hash and write | 0.25 to 0.31 of CPU time | none with a free core; 2% without |
-| Auditor, overlapped: model, aggregate and state, on loopback | 1.1 to 2.5 | 8 to 19% |
-| Auditor, in its slot, beyond the steps | 1.5 to 2.5 | 12 to 19% |
+| Auditor, overlapped: model, aggregate and state, on loopback | 1.1 to 2.7 | 8 to 21% |
+| Auditor, in its slot, beyond the steps | 1.0 to 2.8 | 8 to 22% |
 
 The correction and the residual are not copied, since they do not change during the steps. Of the remaining copies, the optimizer's fell from 71 ms to 45 with one allocation for all tensors. Reusing that memory gave 39, which did not pay for the aliasing.
 Reading the state with `load_file` replaced a read and a parse of 0.64 s.
+
+## Honest workers under faults
+
+`benchmarks/audit_soak.py` ran five workers of a small BatchNorm network and two auditors on one machine, once for each scenario of `harness/audited_script.py`. Those have NaN batches, a gradient scaler, accumulation, loader workers, an added group and `create_batches`.
+Deadlines cut rounds short, workers missed rounds and diverged, and there were 294 kills and 144 pauses of workers, and kills of 42 leaders, 45 other servers and 19 auditors. All 10,314 verdicts were `passed`.
+
+A later test run gave an honest worker a `reset`. Two of three workers had spent a round of four steps on calibrating, so the spread was 0, and with it the tolerance of the correction's check. That now includes float32 rounding.
 
 ## Open
 
