@@ -1,4 +1,4 @@
-"""Measures the audited rule in the single-process simulation. No real run can select that rule yet.
+"""Measures the audited rule in the single-process simulation.
 
 python -m benchmarks.audits small --seeds 0 1 2 --results /tmp/audits.jsonl
 python -m benchmarks.audits custom --set 'attack="strike"' --set duration=1 --set start_progress=0.7

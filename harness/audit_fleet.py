@@ -23,7 +23,7 @@ class AuditFleet:
         self.worker_count = worker_count
         self.tensor_count = tensor_count
         self.secret = secret
-        self.policy = AuditPolicy(**policy)
+        self.policy = AuditPolicy(**{"warmup_round_count": 0} | policy)
         self.settings = resolve_settings(
             AlgorithmSettings(), worker_count=worker_count, round_count=1500, local_steps=100
         )

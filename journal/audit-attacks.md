@@ -1,7 +1,7 @@
 # Attacks on the audited rule
 
-Everything here is simulated, and no real run can select [this rule](audit-rule.md) yet. **It misses its targets against latent forged state, late backdoors from one site, a dominant shard, and on
-a warm start's new classes.**
+Everything here is simulated, with [the rule](audit-rule.md) as it was before real runs could select it. **It missed its targets against latent forged state, late backdoors from one site, a dominant shard, and on
+a warm start's new classes.** [forged-state.md](forged-state.md) has the later changes for the first and the last; these tables have not been run again since.
 
 `python -m benchmarks.audits SUITE --jobs 0` prints each table from `benchmarks/results/audits.jsonl`. With `--results` naming a new file and without `--jobs 0`, it runs the suite's rows, of which only those below have
 been run. `cnn` was run with the BatchNorm statistics of release 0.2.3. The rule was tuned on seeds 0 to 9.

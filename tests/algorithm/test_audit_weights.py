@@ -61,6 +61,13 @@ def test_allowance_grows_by_at_most_two_and_a_half_percent_a_round():
     assert fleet.state.standings.allowances[0].max() > 0.2
 
 
+@pytest.mark.parametrize(("round_count", "is_held"), [(2, False), (30, True)])
+def test_hold_fades_in_over_the_first_rounds(round_count, is_held):
+    fleet = AuditFleet(warmup_round_count=30)
+    fleet.run_rounds(round_count)
+    assert (fleet.run_rounds(8, shifts={0: 0.7})[0] < 0.6) == is_held
+
+
 def test_passed_audit_restores_an_honest_minority():
     def measure_fraction(is_audited):
         fleet = AuditFleet(suspect_share=1.0)

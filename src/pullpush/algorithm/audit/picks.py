@@ -78,6 +78,7 @@ def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, sec
     is_candidate = _find_auditable(state, evidence) & is_readable[evidence.workers]
     is_candidate &= ~np.isin(evidence.workers, audited_workers)
     is_alert = state.failure_round is not None and state.round_number <= state.failure_round + policy.alert_round_count
+    is_alert |= state.round_number <= policy.warmup_round_count
     kind_draw, worker_draw = draw_uniform(secret, f"pick {state.round_number} {state.audit_count}", 2)
     suspect_share = policy.alert_suspect_share if is_alert else policy.suspect_share
     if not is_candidate.any() or (top_pin and kind_draw < suspect_share):

@@ -9,6 +9,9 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     # Weights
     hold_score: float = 2.0
     """Above this score, a contribution keeps `(hold_score / score) ** 2` of its weight in that round."""
+    warmup_round_count: int = 30
+    """Until this round, `hold_score` is multiplied by this over the round's number, and suspects get
+    `alert_suspect_share`. No honest bias has been verified yet, and a warm start learns a new class in these rounds."""
     max_reset_rate: float = 0.03
     """Above this moving average of resets per round, a worker keeps `(max_reset_rate / rate) ** 2` of its weight."""
     filters_tensors: bool = True

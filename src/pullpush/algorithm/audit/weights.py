@@ -185,7 +185,8 @@ def weigh_round(
     scores = update_scores(state, inputs, sketches, max(group_size, 1), secret)
 
     # Weights
-    trust = np.maximum(np.square(np.minimum(policy.hold_score / scores.values, 1)), _MIN_TRUST)
+    hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
+    trust = np.maximum(np.square(np.minimum(hold_score / scores.values, 1)), _MIN_TRUST)
     reset_rates = state.histories.reset_rates[sealed.workers]
     trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
     tensor_factors = clip.compute_tensor_factors(clip.factors)
