@@ -65,3 +65,13 @@ def test_trainer_can_be_audited_and_writes_no_checkpoint_in_a_replay(tmp_path, m
     config = create_config(tmp_path / "run", local_steps=16, rounds=8)  # Each round is an epoch.
     check_replay(config, [sys.executable, str(EXAMPLES / f"train_{name}.py")])
     assert [*tmp_path.rglob("*.ckpt"), *tmp_path.rglob("checkpoint-*")] == []
+
+
+def test_audited_trainer_goes_on_after_an_evaluation(tmp_path):
+    """A replay skips the evaluation, which leaves the model in evaluation mode, so the self-test cannot show this."""
+    options = ["--no-etcd", "--workers=1", "--auditors=1", "--rounds=8", "--local-steps=16"]
+    environment = os.environ | {"TMPDIR": str(tmp_path), "OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1"}
+    command = [sys.executable, EXAMPLES / "train_transformers.py"]
+    run_pullpush("run", *options, "--output-directory", tmp_path / "run", "--", *command, env=environment, cwd=tmp_path)
+    assert '"warning"' not in (tmp_path / "run" / "logs" / "auditor-0.log").read_text()
+    assert read_accuracy((tmp_path / "run" / "logs" / "worker-0.log").read_text()) > 0.3

@@ -79,7 +79,6 @@ class TrainerCallback(transformers.TrainerCallback):
         self._patches.callback(self.worker.close)
         self.worker.select_loader(objects["train_dataloader"], batches_per_step=args.gradient_accumulation_steps)
         self._patches.enter_context(replace_attribute(self._trainer, "training_step", self._report_loss))
-        objects["model"].train()  # As in every later round, although a pretrained model is loaded in evaluation mode.
         state.epoch = self.worker.begin_epoch() or 0
 
     def on_step_begin(
@@ -121,6 +120,8 @@ class TrainerCallback(transformers.TrainerCallback):
     def _run_epoch(self, run_epoch: Callable[..., None], **options: Any) -> None:
         worker = self.worker
         assert worker is not None
+        assert self._trainer.model is not None
+        self._trainer.model.train()  # A pretrained or just evaluated model would be in evaluation mode until its step.
         if (epoch := worker.begin_epoch()) is None or not worker.prepare_batch():
             self._trainer.control.should_training_stop = True
             return
