@@ -18,6 +18,9 @@ One file per design decision, with the options that were tried and those that fa
 | | [adam](adam.md) | One second moment per tensor |
 | | [low-rate-rounds](low-rate-rounds.md) | The drift correction after a round at a very low learning rate |
 | | [compression](compression.md) | 4 bits up and 8 bits down |
+| | [input-preconditioner](input-preconditioner.md), [short-rounds](short-rounds.md) | Slower steps along each layer's strongest input directions; the outer gain of short rounds, and the choice of H |
+| | [commit-average](commit-average.md), [inner-muon](inner-muon.md), [distillation](distillation.md), [audited-weights](audited-weights.md) | An average of the last commits; three leads that were not adopted |
+| | [resnet-task](resnet-task.md) | The task `resnet`, and the runs at 256 workers |
 | Robustness | [filter](filter.md), [clipping](clipping.md), [sketch](sketch.md) | The aggregation rule and its inputs |
 | | [minorities](minorities.md), [whitening](whitening.md), [released-rule-results](released-rule-results.md) | Classes that few workers hold; a design that is not built; the first rule's figures |
 | | [shard-weights](shard-weights.md) | Exempting very large shards from the cap; the weighted drift gain |
@@ -32,15 +35,20 @@ One file per design decision, with the options that were tried and those that fa
 | | [duplicate-workers](duplicate-workers.md), [worker-budget](worker-budget.md) | Two processes with one identity; what one worker may cost a server |
 | | [credential-separation](credential-separation.md) | Hosts with both roles, keys under Slurm, and revoked workers in templates |
 | | [transport](transport.md) | HTTP and WebSockets over mutual TLS |
+| | [slow-hosts](slow-hosts.md), [snapshot-catch-up](snapshot-catch-up.md) | Slow and cut servers; a replica that votes before it is complete |
 | Speed | [round-time](round-time.md) | The pipeline of a round |
 | | [aggregator-memory](aggregator-memory.md), [server-memory](server-memory.md) | Peak memory, and growth over a run |
 | | [baseline](baseline.md), [peer-benchmarks](peer-benchmarks.md) | The first whole version; tuning the peers fairly |
+| | [step-overhead](step-overhead.md), [rule-time](rule-time.md), [memory-passes](memory-passes.md) | The worker's cost per step; the rules' CPU time; passes over the model between rounds |
 | Interfaces | [pytorch-schedule](pytorch-schedule.md) | The learning rate follows the committed round |
 | | [pytorch-weight-copies](pytorch-weight-copies.md) | Optimizers that write their own copy of the weights back |
 | | [reader-integrity](reader-integrity.md), [run-outcome](run-outcome.md) | What a reader may return and replace; when a run counts as a success |
 | | [launcher-processes](launcher-processes.md) | Starting, packing and stopping processes |
 | | [method-interfaces](method-interfaces.md), [plumbing](plumbing.md) | Rules, outer optimizers and channels; shared plumbing and the import order |
 | | [run-statistics](run-statistics.md) | Statistics come from the commit records |
+| | [ranks](ranks.md), [frameworks](frameworks.md), [moving-averages](moving-averages.md) | DDP ranks as one worker; epochs, trainers and several optimizers; averages that follow the commits |
+| | [training-metrics](training-metrics.md), [compare](compare.md) | What a record stores of logged values; the every-step baseline of an unchanged script |
+| | [warm-start](warm-start.md), [object-storage](object-storage.md) | Checkpoints with other classes; archives and exports at URLs |
 | Contracts | [batch-norm-warm-start](batch-norm-warm-start.md), [batch-norm-outliers](batch-norm-outliers.md) | A calibration round keeps a warm start's function; one batch cannot ruin a run |
 | | [data-order](data-order.md), [carried-state](carried-state.md) | A cursor and seeds for each batch; what one round hands to the next |
 | | [schedule-agreement](schedule-agreement.md), [class-lists](class-lists.md) | What workers compare with each other |
@@ -52,7 +60,8 @@ One file per design decision, with the options that were tried and those that fa
 | | [chain-mark](chain-mark.md) | Workers withhold their updates from a fork |
 | | [read-only-bundle](read-only-bundle.md), [same-user-workers](same-user-workers.md) | Where a host keeps its state; why no sandbox separates one user's processes |
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
-| Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [audit-leader](audit-leader.md) | The rule for replay audits; simulated auditors and adaptive attacks; what a leader needs for it |
+| Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
+| | [audit-leader](audit-leader.md), [auditor](auditor.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers |
 | Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |

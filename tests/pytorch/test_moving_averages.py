@@ -74,6 +74,23 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
                     torch.testing.assert_close(weight.detach(), expected, atol=1e-4, rtol=0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-280: only copies of a direct child are found")
+def test_undeclared_average_of_a_nested_module_is_the_same_on_all_workers(tmp_path):
+    def train_worker(index):
+        model = nn.Sequential(create_model())
+        optimizer = torch.optim.SGD(model.parameters(), 0.02)
+        average = copy.deepcopy(model[0][1])
+        with Worker(model, optimizer, cluster.config.path, index=index) as worker:
+            for _ in worker.iterate([None]):
+                take_step(model, optimizer, index)
+                interpolate(average.parameters(), model[0][1].parameters())
+        return average.weight.detach()
+
+    run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
+    with start_cluster(tmp_path, nn.Sequential(create_model()), **run) as cluster:
+        torch.testing.assert_close(*run_workers(train_worker, 2), atol=1e-4, rtol=0)
+
+
 def test_average_that_is_updated_before_the_step_follows_the_commits(tmp_path):
     """One worker, since a second one in this process would start its rounds at the same weights."""
     torch.manual_seed(0)
