@@ -72,7 +72,7 @@ A stored run has no `quantizer` in its manifest. It keeps "peak", 8-bit site sum
 | Falling rates, absent and revoked workers | Per block, it is limited to half of the new sum's norm. | Scaling by the learning rate: servers do not know it. |
 | Storage | In memory at 8 bits, for two rounds. With one aggregator a site, that raised its peak from 350 to 420 MB. | On the replicas: the loss is one round's quantization error, which a run without feedback takes in every round. |
 
-The price is that a lost or restarted aggregator changes later bytes. A fleet under 32 workers saves little time, so it keeps 8 bits and the whole promise.
+The price is that a lost or restarted aggregator changes later bytes.
 
 The audit's check of a correction allows 0.4 of the aggregate's norm at 3 bits. The error is 0.2, but a drop of the learning rate doubles it: with 0.2, the largest honest error in the unit test was 0.80 of the tolerance,
 and with 0.4 it is 0.63, while a forged one is at least 1.56. In the simulated audited runs below, which allowed 0.7, it was 0.50.
@@ -83,8 +83,8 @@ Simulated points against release 0.3.0's codecs, paired by seed from 70 on, with
 
 | Task, rule | Workers | Rounds x H | Attack | Seeds | 4/3/3 | Fitted 4/8/8 |
 |---|--:|---|---|--:|--:|--:|
-| `mixture`, filter | 256 | 1,500 x 100 | | 1 | +0.60 | |
-| | | | `dead-units` | 1 | -0.05 | |
+| `mixture`, filter | 256 | 1,500 x 100 | | 2 | +0.38, +0.60 | |
+| | | | `dead-units` | 2 | **-1.63**, -0.05 | |
 | `mixture`, filter | 64 | 200 x 100 | | 6 | +0.01 ± 0.09 | -0.04 ± 0.10 |
 | | | | `dead-units` | 6 | -0.03 ± 0.11 | -0.11 ± 0.20 |
 | | | | `flip-update` | 6 | **-0.20** ± 0.13 | |
@@ -98,3 +98,11 @@ Simulated points against release 0.3.0's codecs, paired by seed from 70 on, with
 
 The rows with 64 workers or fewer average 0.00 without attackers and +0.07 with them. Two of them are past the limit, each by less than half of its standard error, and two gain as much.
 The unreleased revision had +0.07 ± 0.10 for that CNN with 128 workers.
+
+### The default stays at 8 bits
+
+**Wrong guess: that 64 workers and 200 rounds stand for the full size.** On those rows and one full-size seed, I made 3 bits the default from 32 workers on. The next full-size seed then lost 1.63 points under attack.
+The filter left that run's attackers 0.70 of their weight, against 0.54 with the old codecs, and its accuracy fell in the last third. On seed 72 both kept 0.85. So it may be chance whether the filter
+locks on, or the coarser aggregate may hide the attackers. A run takes 20 minutes of CPU time, and the limit of 0.15 is not shown, so 3 bits are opt-in.
+
+Still to do: ten full-size seeds under both rules, with a column for the fitted quantizer alone. That is on by default, and is compared with "peak" only up to 64 workers, so it is not ruled out as the cause.

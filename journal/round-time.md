@@ -225,7 +225,7 @@ With 32 workers, a site has one aggregator and one host with eight workers, whic
 | All changes, with 8 bits | 2.16, 2.10, 2.16 | 1.58, 1.50, 1.53 | 44, 44, 43 |
 | With 3 bits | 1.82, 1.92, 1.90 | 1.24, 1.27, 1.22 | 20, 19, 20 |
 
-That is twice the roofline. The 32 workers share one memory: the passes that take 0.30 s of CPU time with four workers take 0.75 s here, and 0.6 s of idle time follows the commit.
+A later series with 3 bits had 1.86, 1.89 and 1.95 s. 8 bits stay the default (compression.md). Both are 0.6 to 0.9 s above the roofline. The 32 workers share one memory: the passes that take 0.30 s of CPU time with four workers take 0.75 s here, and 0.6 s of idle time follows the commit.
 The time from the seal to the stored aggregate is 0.42 s even with four workers, against 0.1 s of transfer. It was not traced. The suspect is the one aggregator, which uses about 0.5 s of CPU time a round.
 
 | 4 workers | Idle, s | Seal to stored, s |
@@ -255,6 +255,9 @@ With auditors, 29 to 63 MB left a site per round, over only five rounds. That in
 | All changes, with two slices | 1.50, 1.47, 1.40 | 2.60, 2.85, 2.68 | 0.37, 0.39, 0.35 | 0.38, 0.39, 0.36 | 0.36, 0.35, 0.34 |
 | With one slice | 1.32, 1.38, 1.40 | 2.84, 2.59, 2.54 | 0.35, 0.38, 0.36 | 0.37, 0.35, 0.33 | 0.25, 0.26, 0.27 |
 
-**The target of 0.6 s is missed by a factor of 2.3.** A small slice costs an aggregator about 1.3 ms in two requests, so slices that only spread the owners now need 65,536 values for each worker of a site.
+The rows with all changes have 3 bits. The slowest round was always the final one, and an artifact: workers that exited took the cores from the others. With a pause before the exit, and 2 s of compute,
+it was 1.73, 1.46 and 1.61 s on 744cd1b, and 1.57, 1.57 and 1.45 s now. But the medians of that series show no gain: 1.53, 1.37 and 1.45 s against 1.45, 1.47 and 1.41. Its mean idle times were 1.73, 1.49 and 1.61 s against 1.44, 1.46 and 1.35.
+
+**The target of 0.6 s is missed by a factor of 2.4.** A small slice costs an aggregator about 1.3 ms in two requests, so slices that only spread the owners now need 65,536 values for each worker of a site.
 What remains is serial: 0.5 s until the last of an aggregator's 250 uploads, 0.36 s in the rule, and 0.35 s to store, mostly the rule's state of 36 MB. That state also makes 71 MB leave the leader's site.
 It stays on the commit path, for the reasons in audit-leader.md.

@@ -50,7 +50,10 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Encoding
     upload_bits: UploadBits = 4
-    download_bits: DownloadBits | Auto = AUTO
+    download_bits: DownloadBits = 8
+    """Also of the sums between sites. 3 takes 60% off the download, the traffic between sites and a stored aggregate.
+    It is off because one full-size run under attack lost 1.6 points with it. Turn it on where the links limit a round
+    and the workers are trusted: see journal/compression.md."""
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
@@ -65,7 +68,6 @@ class ResolvedSettings(AlgorithmSettings, frozen=True, kw_only=True):
     drift_gain: float
     drift_decay: float
     second_moment: SecondMoment
-    download_bits: DownloadBits
     quantizer: Quantizer = "fitted"
     """For codes under 8 bits. The runs of releases up to 0.3.0 keep "peak", and have no error feedback on servers."""
 
