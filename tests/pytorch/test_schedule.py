@@ -241,7 +241,7 @@ def create_scheduler_without_passing_it(optimizer):
         (lambda optimizer: (SCHEDULERS["cosine"](create_optimizer()), None), "another optimizer"),
         (create_scheduler_without_passing_it, "pass it as scheduler="),
         (lambda optimizer: ("cosine", None), "scheduler is a str"),
-        (lambda optimizer: (None, "epoch"), "scheduler_unit = 'epoch'"),
+        (lambda optimizer: (None, "batch"), "scheduler_unit = 'batch'"),
     ],
 )
 def test_unusable_scheduler_is_refused(create_arguments, message):
