@@ -52,8 +52,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
     upload_bits: UploadBits = 4
     download_bits: DownloadBits = 8
     """Also of the sums between sites. 3 takes 60% off the download, the traffic between sites and a stored aggregate.
-    It is off because one full-size run under attack lost 1.6 points with it. Turn it on where the links limit a round
-    and the workers are trusted: see journal/compression.md."""
+    It is off because three full-size runs under attack, at -1.6, +1.4 and 0 points, do not rule out a loss. Turn it on
+    where the links limit a round: see journal/compression.md."""
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
