@@ -102,6 +102,6 @@ Every mean is within the limit. With six seeds, `flip-update` and `cnn` had been
 
 **Wrong guess: that 64 workers and 200 rounds stand for the full size.** On those rows and one full-size seed, I made 3 bits the default from 32 workers on. The next full-size seed then lost 1.63 points under attack.
 The filter left that run's attackers 0.70 of their weight, against 0.54 with the old codecs, so I restored the default. The last seed then gained 1.37, and the first had lost 0.05.
-Whether the filter finds these attackers seems to be chance. The mean of three seeds meets the limit, but with a standard error of six times the limit it shows little, so 3 bits are opt-in. A run takes 20 minutes of CPU time.
+There the attackers kept 0.88 against 0.84, so the attack's damage varies by over a point for other reasons too. The mean of three seeds meets the limit, but with a standard error of six times the limit it shows little, so 3 bits are opt-in. A run takes 20 minutes of CPU time.
 
 Still to do: ten full-size seeds under both rules, with a column for the fitted quantizer alone. That is on by default, and is compared with "peak" only up to 64 workers.
