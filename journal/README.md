@@ -62,7 +62,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
 | | [audit-leader](audit-leader.md), [auditor](auditor.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers |
-| Checks | [fault-checker](fault-checker.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
+| Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
 
@@ -312,7 +312,7 @@ One file per design decision, with the options that were tried and those that fa
 - [HANG-27: a 5 GiB model never got round 0](hang-27-large-model.md)
 - [HANG-28: make failed on Python 3.15](hang-28-newest-python.md)
 - [HANG-29: duplicate workers, handled errors and occupied ports end a run](hang-29-launcher-races.md)
-- [HANG-30: a second failure while an etcd member rejoins (open)](hang-30-failure-during-rejoin.md)
+- [HANG-30: a second failure while an etcd member rejoins](hang-30-failure-during-rejoin.md)
 - [HANG-31: crashes after the main thread's end, and from WORLD_SIZE](hang-31-main-thread-and-world-size.md)
 - [HANG-32: a stale refusal discarded an acknowledged slice](hang-32-duplicate-in-report.md)
 - [HANG-33: concurrent revocations went below the quorum](hang-33-concurrent-revocations.md)

@@ -38,6 +38,8 @@ Points lost with one strike, or two in a row, in every five rounds.
 If a pass would raise an allowance by more than the suspect's margin, or lift the tensor filter, the auditor trains the last round once more. It keeps the correction, the offset and the data's position, and takes the optimizer, the scaler and BatchNorm from the initial state.
 The leader projects that update's sketch on the direction in which the upload differed from its sender's usual one. The squared projection, between 0 and 1, scales the raise and the length of the exemption. No threshold is involved, and it never convicts.
 
+At 256 workers and 1,500 rounds, on the unused seed 73 and before the change in the next section, two strikes from round 1,050 cost 1.8 points. The last attacker was convicted 446 rounds later.
+
 The projection for honest suspects, in short runs of 20 to 64 workers:
 
 | | Lowest | 5% quantile | Median |
