@@ -7,7 +7,7 @@
 | [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 39 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
 | [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 16 more than their absence, and 32 if one has two thirds of the data, with the current rule |
 | [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
-| ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77% |
+| ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77%. [The preconditioner](input-preconditioner.md) gains 45 and 9 in short runs. |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
 | ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](accuracy-51-mixed-clusters.md), or 17 if the shards are very unequal. |
@@ -37,7 +37,7 @@ The fitted quantizer of 0.4.0 made three tests fail, and one expected failure pa
 | Test | Before the new quantizer | With it | Now |
 |---|---|---|---|
 | A shard with 67% of the data flips labels (ACCURACY-8); its absence gives 53% | 51% at the test's rate, and 7% to 8% at four rates within 0.004% of it | 7% to 8% at all five | An expected failure over three rates |
-| Honest workers with two classes and a plain loss keep half of their weight after round 100 (ACCURACY-50) | On 1 of seeds 0 to 3 | On 1 of 4 | An expected failure over four seeds |
+| Honest workers with two classes and a plain loss keep half of their weight after round 100 (ACCURACY-50) | On 1 of seeds 0 to 3, and on 2 with release 0.3.0 | On 1 of 4 | An expected failure over four seeds |
 | Replaced workers with copies cost at most 1 or 2 points, with a plain loss (ACCURACY-17, 61) | On 2 of 4 | On 2 of 4 | The same limits on three seeds: passing with the adjusted loss, and an expected failure without. Another test keeps the copies' gain of 10 points. |
 
 So the first two faults had never been fixed, and the worst loss of ACCURACY-8 is 45 points. The audited rule is their intended answer.

@@ -17,7 +17,7 @@ At 256 workers and 1,500 x 100, seven audited runs ended -0.1 to 0.5 points behi
 | With `max_shard_weight = 3` | 88.7, 89.7 | 61.7 |
 | With the clip's limits at 3 times the (f + 1)-th largest norm | 88.5, 89.8 | 60.3 |
 
-AUDITROW
+With the preconditioner at 771 x 50 on seed 0, the audited rule has 91.7 (68.8) and `mean` 91.9 (69.3).
 
 ## Decision
 

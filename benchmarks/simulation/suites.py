@@ -14,6 +14,11 @@ def _compare_regimes(scenario: dict, baseline: dict) -> dict[str, dict]:
     return apply_scenario(scenario, {"baseline": baseline, "1,500 x 100": _SHORT_REGIME, "300 x 500": {}})
 
 
+def _compare_preconditioned(task: str, baseline: dict, learning_rate: float) -> dict[str, dict]:
+    scenario = {"task": task, "round_count": 771, "local_steps": 50}
+    return _compare(task, scenario, baseline, _INPUT_SHAPE | {"learning_rate": learning_rate})
+
+
 def apply_scenario(scenario: dict, rows: dict[str, dict]) -> dict[str, dict]:
     """Returns `rows`, each with the options of `scenario` that it does not set."""
     return {label: scenario | row for label, row in rows.items()}
@@ -26,6 +31,8 @@ _SMALL_BASELINE = _create_baseline(0.1, 1e-4)
 SMALL_FLEET = {"worker_count": 64}
 SHORT_RUN = SMALL_FLEET | {"round_count": 100}
 _SHORT_REGIME = {"round_count": 1500, "local_steps": 100}
+_RESNET = {"task": "resnet", "round_count": 200, "local_steps": 20}
+_INPUT_SHAPE = {"has_input_shape": True}
 _NIGHT_REGIME = {"round_count": 1900}
 _NO_OUTER_STEP = {"outer_rate": 1, "outer_momentum": 0}
 _NO_OFFSET = {"pull": 1, "push": 0}
@@ -52,6 +59,17 @@ SUITES = {
     "mixture": _compare_regimes({}, _MLP_BASELINE),
     "long-tail": _compare_regimes({"task": "long-tail"}, _create_baseline(0.3, 1e-4)),
     "cnn": _compare_regimes({"task": "cnn"}, _CNN_BASELINE),
+    # The sizes and rates of journal/resnet-task.md
+    "resnet": _compare("SGD", _RESNET, _create_baseline(0.1, 1.5e-2) | {"round_count": 100}, _INPUT_SHAPE)
+    | _compare(
+        "AdamW",
+        _RESNET | {"optimizer": "adamw"},
+        _create_baseline(0.02, 0.5),
+        _INPUT_SHAPE | {"learning_rate": 0.003, "weight_decay": 0.2},
+    ),
+    "preconditioner": _compare_preconditioned("mixture", _create_baseline(0.4, 1e-4), learning_rate=0.05)
+    | _compare_preconditioned("long-tail", _create_baseline(0.3, 3e-4), learning_rate=0.05)
+    | _compare_preconditioned("cnn", _CNN_BASELINE, learning_rate=0.04),
     "night": _compare("mixture", _NIGHT_REGIME, _create_baseline(0.05, 1e-4))
     | _compare("long-tail", _NIGHT_REGIME | {"task": "long-tail"}, _create_baseline(0.07, 1e-4))
     | _compare("cnn", _NIGHT_REGIME | {"task": "cnn"}, _create_baseline(0.1, 1.5e-4)),

@@ -70,7 +70,7 @@ TASKS = {
     "cnn": TaskDefinition(
         _create_cnn, create_image_mixture, class_count=10, size_sigma=0.5, learning_rate=0.01, weight_decay=2e-4
     ),
-    "resnet": TaskDefinition(create_resnet, None, class_count=10, batch_size=32, learning_rate=0.02, weight_decay=1e-3),
+    "resnet": TaskDefinition(create_resnet, None, class_count=10, batch_size=32, learning_rate=0.02, weight_decay=2e-3),
     "long-tail": TaskDefinition(size_sigma=1.2, zipf_exponent=1.0),
     "minority": TaskDefinition(last_class_holders="tenth"),
     "site-class": TaskDefinition(last_class_holders="site"),
