@@ -65,6 +65,9 @@ A lost worker takes its own steps with it, a 64th. The larger cost was the wait.
 A worker cannot contribute before it has verified the head, and it reports that. So a round no longer waits for a worker that neither was in the last round nor has verified it. That applies only while such workers are at most 3%, the grace's share of a round:
 more of them are worth the wait, and a fleet of up to 33 behaves as before. The first round after a loss still waits, since nothing tells that worker from one that is training.
 
+With 64 workers and a loss every 15 s, the throughput went from 93.4% to 98.1% and 99.2% at 3 s of training, and from 95.9% to 96.4% at 13 s. Two more runs at 13 s had other jobs on their cores:
+91.6% with two more clusters, and 98.7% with a slowed control.
+
 ## Measurements
 
 [The manual](../docs/slow-servers.md#measurements) has the benchmark's figures. The three cases at the top, on the same loaded machine:
