@@ -3,15 +3,15 @@
 python -m benchmarks.real_attacks DIRECTORY none shift backdoor -- --workers 20 --rounds 100 --local-steps 50 --seed 70
 
 The options after `--` go to `pullpush demo`. The attack `none` is the fault-free run, with the same auditors.
-The demo's auditors outrank its workers, so on few cores they replay far more rounds than a fleet's would. With
---equal-share, each gets the CPU share of one worker from round 1 on.
+The demo's workers share few cores, so its auditors replay far more rounds than a fleet's would. --duty-cycle lets
+them run for only that part of the time.
 """
 
 import argparse
 import contextlib
 import json
-import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -25,7 +25,8 @@ from benchmarks.honest_audits import find_child
 from pullpush.config import Config
 from pullpush.demo.attacker import add_trigger
 from pullpush.demo.tasks import create_task
-from pullpush.launcher.topology import get_worker_niceness
+
+_PERIOD_SECONDS = 1.5
 
 
 def measure_backdoor_success(directory: Path) -> float:
@@ -39,28 +40,31 @@ def measure_backdoor_success(directory: Path) -> float:
         return (model(add_trigger(inputs[labels != 0])).argmax(1) == 0).float().mean().item()
 
 
-def lower_auditor_priority(launcher: psutil.Popen, directory: Path) -> None:
-    while "round 1/" not in directory.with_suffix(".log").read_text():
-        if launcher.poll() is not None:
-            return
+def throttle_auditors(launcher: psutil.Popen, directory: Path, duty_cycle: float) -> None:
+    """Pauses the auditors for a part of every period, from round 1 until the launcher exits."""
+    while "round 1/" not in directory.with_suffix(".log").read_text() and launcher.poll() is None:
         time.sleep(0.1)
-    config = Config.load(directory / "cluster.toml")
-    for name in config.auditors:
-        auditor = find_child(launcher, name)
-        for process in (auditor, *auditor.children(recursive=True)):
-            with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
-                for thread in process.threads():
-                    os.setpriority(os.PRIO_PROCESS, thread.id, get_worker_niceness(config.worker_count))
+    while launcher.poll() is None:
+        processes = []
+        for name in Config.load(directory / "cluster.toml").auditors:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if auditor := find_child(launcher, name):
+                    processes += [auditor, *auditor.children(recursive=True)]
+        for number, fraction in ((signal.SIGSTOP, 1 - duty_cycle), (signal.SIGCONT, duty_cycle)):
+            for process in processes:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+            time.sleep(fraction * _PERIOD_SECONDS)
 
 
-def run_attack(directory: Path, attack: str, demo_options: list[str], has_equal_share: bool) -> dict:
+def run_attack(directory: Path, attack: str, demo_options: list[str], duty_cycle: float) -> dict:
     options = ["--auditors", "2"] if attack == "none" else ["--byzantine", "0.1", "--attack", attack]
     options += ["--set", "run.takeover_seconds=10", "--no-etcd", "--json", "--output-directory", str(directory)]
     with directory.with_suffix(".log").open("w") as log:
         command = [sys.executable, "-m", "pullpush.cli", "demo", *options, *demo_options]
         with psutil.Popen(command, stdout=subprocess.PIPE, stderr=log) as result:
-            if has_equal_share:
-                lower_auditor_priority(result, directory)
+            if duty_cycle < 1:
+                throttle_auditors(result, directory, duty_cycle)
             output, _ = result.communicate()
     if not output:
         return {"attack": attack, "exit_code": result.returncode}
@@ -83,11 +87,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("attacks", nargs="+")
-    parser.add_argument("--equal-share", action="store_true")
+    parser.add_argument("--duty-cycle", type=float, default=1.0)
     arguments = parser.parse_args(sys.argv[1:separator])
     arguments.directory.mkdir(parents=True, exist_ok=True)
     for attack in arguments.attacks:
-        result = run_attack(arguments.directory / attack, attack, sys.argv[separator + 1 :], arguments.equal_share)
+        result = run_attack(arguments.directory / attack, attack, sys.argv[separator + 1 :], arguments.duty_cycle)
         print(json.dumps(result), flush=True)
 
 
