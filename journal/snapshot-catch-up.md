@@ -42,7 +42,7 @@ Measured on one machine, once each: three server hosts on links of 100 Mbit/s, a
 | A second host is replaced while the first replacement catches up: the longest round | 56.6 s, 15.8 times a normal one | 5.9 s, 1.6 times |
 | One host returns empty: until it has every round, and the throughput meanwhile | 58 s, 0.70 | 73 s, 0.78 |
 
-The copy is longer because it also downloads the snapshots. It is not paced: the earlier prototype idled half of the time, but the history has a copy fewer for as long as this takes.
+The copy is longer because it also downloads the snapshots. It never idles, as the earlier prototype did half of the time, since the history has a copy fewer for as long as it takes. It does wait while the replica lacks the leader's round: without that, a replica on a link of 2 MB/s fell 56 rounds behind, and its vote was of no use.
 
 `python -m benchmarks.catch_up`, three times each on loopback, on four cores that a fault test shared. The times include the start of the process, and the head is 15 rounds past its snapshot, which is the worst case.
 

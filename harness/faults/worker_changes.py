@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from harness.faults.cluster_files import rename_worker_hosts, replace_quorum, replace_run
 from harness.faults.cluster_processes import SITES
 from harness.faults.server_changes import start_new_processes
-from pullpush.config import SpareSpec, WorkerGroup
+from pullpush.config import SpareSpec, WorkerGroup, compute_default_quorum
 
 TAKEOVER_SECONDS = 4.0
 
@@ -25,10 +25,16 @@ def list_hosts(cluster):
 
 
 def wait_for_quorum(cluster):
-    """Returns once every index counts, and Q is that of a new run with the operator's file."""
+    """Returns once every index counts, and Q is that of a new run with the operator's file.
+
+    After a drain, a default Q rises only to that of the contributing workers, which exclude the revoked ones.
+    """
+    config = cluster.config
+    sites = [config.worker_sites[get_index(name)] for name in cluster.get_names("worker")]
+    expected = {config.quorum, config.run.quorum or compute_default_quorum(sites, config.algorithm)}
 
     def has_quorum(membership):
-        return membership.quorum == cluster.config.quorum and not membership.pending_indices
+        return membership.quorum in expected and not membership.pending_indices
 
     cluster.wait_for_membership(has_quorum, f"Q is {cluster.config.quorum}, and no index is pending")
 
