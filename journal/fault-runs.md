@@ -7,7 +7,7 @@
 | Seed | Failure | Cause | Afterwards |
 |---|---|---|---|
 | 8313 | `check_drift_gain` found a gain 2% low, twice. | The checker read the weight by projection, and the correction at the mark's peak, which the fitted quantizer moves. | Both are read at the peak. The same history agrees within 0.1%. |
-| 8318 | Q stayed 6 where the harness waited for 7, so the run ended after 20 faults. | One worker was revoked, and two others were then drained and readmitted. Q rises only to the default of the 11 that contribute, as documented. | The harness accepts that value while a worker is revoked. |
+| 8318 | Q stayed 6 where the harness waited for 7, so the run ended after 20 faults. | One worker was revoked, and two others were then drained and readmitted. Q rises only to the default of the 11 that contribute, as documented. | A repetition passed that step, and stalled in the same wait after its last revocation, at 36 faults. While workers are revoked, the harness now accepts any Q from their default to the file's; the seed was not repeated again. |
 | 8311 | `init` printed a traceback after it had succeeded. No check failed. | A request to a standby outlived its transport. | Fixed. |
 
 The suite first pinned 8-bit aggregates, on the guess that 3 bits would not keep the marks. They keep the signs, which is all that `check_quorum` needs, so the default of large runs is covered too.

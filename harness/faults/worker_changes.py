@@ -27,11 +27,13 @@ def list_hosts(cluster):
 def wait_for_quorum(cluster):
     """Returns once every index counts, and Q is that of a new run with the operator's file.
 
-    After a drain, a default Q rises only to that of the contributing workers, which exclude the revoked ones.
+    After a drain, a default Q rises only to that of the contributing workers, which exclude those that
+    were revoked by then.
     """
     config = cluster.config
     sites = [config.worker_sites[get_index(name)] for name in cluster.get_names("worker")]
-    expected = {config.quorum, config.run.quorum or compute_default_quorum(sites, config.algorithm)}
+    contributing_quorum = config.run.quorum or compute_default_quorum(sites, config.algorithm)
+    expected = range(min(contributing_quorum, config.quorum), config.quorum + 1)
 
     def has_quorum(membership):
         return membership.quorum in expected and not membership.pending_indices
