@@ -238,6 +238,8 @@ def main():
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--host", help="this host's name in the cluster file")
     options = parser.parse_args()
+    if options.auditors and options.command == "local":
+        parser.error("--auditors needs `capped --resnet`")
     if options.together:
         options.stragglers = False
     commands[options.command](options)

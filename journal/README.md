@@ -61,7 +61,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [read-only-bundle](read-only-bundle.md), [same-user-workers](same-user-workers.md) | Where a host keeps its state; why no sandbox separates one user's processes |
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
-| | [audit-leader](audit-leader.md), [auditor](auditor.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers |
+| | [audit-leader](audit-leader.md), [auditor](auditor.md), [real-audits](real-audits.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers; runs with real attackers |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
