@@ -1,5 +1,6 @@
 """Servers that run with another cluster file than their peers do not hold up the run."""
 
+import asyncio
 import shutil
 import time
 
@@ -7,10 +8,13 @@ from msgspec.structs import replace
 
 from harness.clusters import start_array_cluster
 from pullpush.config import RunSettings
+from pullpush.inspection.server_health import probe_servers
 from pullpush.launcher.deploy.file_submission import record_cluster_file, submit_cluster_file
+from pullpush.launcher.deploy.member_check import find_member_problems
 from pullpush.launcher.deploy.preflight import run_checks
 from pullpush.launcher.etcd.command import get_peer_url
 from pullpush.launcher.topology import create_server_process
+from pullpush.protocol.server_list import ServerList
 from pullpush.server.replica.introductions import INTRODUCTION_SECONDS
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
@@ -56,6 +60,16 @@ def test_check_reports_etcd_voters_and_replicas_that_the_cluster_file_lacks(clus
     assert f"etcd's quorum still counts {get_peer_url(cluster.config.servers['etcd-2'])}" in errors
     assert "membership differs" in errors
     assert "stores its rounds on replica-0, replica-1, replica-2" in errors
+
+
+def test_check_reports_another_membership_before_the_replicas_have_adopted_its_servers(cluster):
+    health = asyncio.run(probe_servers(cluster.config))
+    for name, status in health.replicas.items():
+        health.replicas[name] = replace(status, server_list=ServerList(authority=status.server_list.authority))
+    servers = tuple(spec for spec in cluster.config.document.servers if spec.name != "replica-2")
+    problems = find_member_problems(save_variant(cluster, "operator.toml", servers=servers), health)
+    assert "membership differs" in " ".join(problems)
+    assert not list(find_member_problems(cluster.config, health))
 
 
 def test_old_disks_and_the_replaced_host_follow_the_replacement_that_holds_later_rounds(tmp_path):

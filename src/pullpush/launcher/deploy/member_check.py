@@ -9,6 +9,7 @@ from pullpush.inspection.server_health import ServerHealth
 from pullpush.launcher.etcd.eviction import list_peer_urls
 from pullpush.launcher.etcd.gateway import EtcdGateway
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.server_list import ServerList
 
 
 def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
@@ -16,13 +17,14 @@ def find_member_problems(config: Config, health: ServerHealth) -> Iterator[str]:
     view = ReplicaView(config, health.replicas)
     head = view.newest_head
     entries = {(spec.name, spec.address) for spec in config.servers.values()}
-    if view.server_list.servers:
-        differing = entries ^ {
-            (spec.name, view.server_list.resolve_entry(spec).address) for spec in view.server_list.servers
-        }
+    membership = head.membership if head else None
+    server_list = view.server_list
+    if membership:  # A replica stores a record before it adopts that record's servers.
+        server_list = server_list.merge_list(ServerList.from_membership(membership))
+    if server_list.servers:
+        differing = entries ^ {(spec.name, server_list.resolve_entry(spec).address) for spec in server_list.servers}
         if names := ", ".join(sorted({name for name, _ in differing})):
             yield f"the run's membership differs from {config.path} in {names}; run `pullpush init`"
-    membership = head.membership if head else None
     if membership and set(membership.replicas) != {server.name for server in config.get_servers("replica")}:
         yield f"the run stores its rounds on {', '.join(membership.replicas)}, not on the replicas of {config.path}"
     if head and head.commit.is_final:
