@@ -2,7 +2,7 @@
 
     python -m benchmarks.uncentered_inputs FIRST_SEED END_SEED
 
-Workers are threads against real servers. Each seed prints a JSON line. journal/wrong-32-site-brightness.md.
+Workers are threads against real servers. Each seed prints a JSON line. journal/bugs/wrong-32-site-brightness.md.
 """
 
 import argparse

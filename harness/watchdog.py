@@ -1,4 +1,4 @@
-"""A pytest plugin that ends a hung process with the stacks of all its threads. See journal/test-1-suite-hangs.md.
+"""A pytest plugin that ends a hung process with the stacks of all its threads. See journal/bugs/test-1-suite-hangs.md.
 
 pytest-timeout raises one exception in the test, which a `finally` that joins a blocked thread outlasts. It also drops
 its timer at the first failure, and covers neither collection nor the interpreter's exit.

@@ -4,17 +4,17 @@
 
 | Id | Trigger | Worst measured loss, in points |
 |---|---|---|
-| [ACCURACY-7](accuracy-7-collusion.md) | Colluding shifts within the limits | 39 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
-| [ACCURACY-8](accuracy-8-largest-shards.md) | Attackers hold the largest shards | 16 more than their absence, and 32 if one has two thirds of the data, with the current rule |
-| [ACCURACY-9](accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
+| [ACCURACY-7](bugs/accuracy-7-collusion.md) | Colluding shifts within the limits | 39 on the largest shards of `long-tail`, and 7 on equal shards, with the current rule |
+| [ACCURACY-8](bugs/accuracy-8-largest-shards.md) | Attackers hold the largest shards | 16 more than their absence, and 32 if one has two thirds of the data, with the current rule |
+| [ACCURACY-9](bugs/accuracy-7-collusion.md) | Alternating updates | 15 to 30 in the middle of a run; under 2 at the end of one at a constant rate, with the current rule |
 | ACCURACY-10 | One or two classes per worker | 80 and 23; the current rule reaches about 25% and 77%. [The preconditioner](input-preconditioner.md) gains 45 and 9 in short runs. |
 | ACCURACY-11 | Short runs, small fleets, `cnn`, AdamW | 5.6 |
 | ACCURACY-12 | The first rounds after a warm start | 9.4; 11 at 40% of a run with BatchNorm |
-| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](accuracy-51-mixed-clusters.md), or 17 if the shards are very unequal. |
+| ACCURACY-13 | A class or a tensor on at most f workers | The whole class. [Sorted shards](bugs/accuracy-13-classes-of-few-workers.md) now end about 1.5 behind `mean`, and up to 4 with [clusters of mixed sizes](bugs/accuracy-51-mixed-clusters.md), or 17 if the shards are very unequal. |
 | ACCURACY-14 | A backdoor | 96% of triggered inputs |
-| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
-| [ACCURACY-17](accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
-| [ACCURACY-50](accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late, or a shard above the cap | 10 more than their absence, and 28 with such a shard, with the current rule |
+| ACCURACY-15 | RMSprop, Adagrad and Adamax under skew ([attempt](bugs/accuracy-15-adaptive-optimizers.md)); `batch_norm = "local"` | 2.7; 30 |
+| [ACCURACY-17](bugs/accuracy-17-late-restart.md) | Workers resume without their stored corrections | 16 in the next ten commits |
+| [ACCURACY-50](bugs/accuracy-50-changed-bias.md) | Sorted shards, and attackers that begin before round 60 or join late, or a shard above the cap | 10 more than their absence, and 28 with such a shard, with the current rule |
 
 ## Attempts that failed
 

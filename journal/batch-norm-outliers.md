@@ -1,6 +1,6 @@
 # One batch cannot ruin a run
 
-This ends [WRONG-240](wrong-240-outlier-batch.md). All figures are measured on one machine.
+This ends [WRONG-240](bugs/wrong-240-outlier-batch.md). All figures are measured on one machine.
 
 ## The problem
 

@@ -96,9 +96,9 @@ A worker stops only if three commits in a row have included its measurement of a
 - The file of offsets and peak rates is gone. Its test, a restart before the last round at a mean of 60 deviations, failed without it until the peak rate came from the schedule.
 - Shards whose means are over six deviations apart are refused in round 1, since no offset can represent them. Only the first batch is used, because Adam moves a large mean by more than that within a few steps.
 - A cold start still commits the variance within a worker. That is no wrong result: training and evaluation use it as one unit, which a test checks. The next night's calibration pools it.
-- The limits for large means are unchanged, and I did not repeat [their random runs](wrong-32-site-brightness.md).
+- The limits for large means are unchanged, and I did not repeat [their random runs](bugs/wrong-32-site-brightness.md).
 
-`hidden_channels.py` stays. Without it, the rule for dead channels goes by the order of registration, which exported models at chance ([WRONG-78](wrong-78-registration-order.md)), or has no exemption, which cost 57 points ([WRONG-113](wrong-113-count-columns.md)).
+`hidden_channels.py` stays. Without it, the rule for dead channels goes by the order of registration, which exported models at chance ([WRONG-78](bugs/wrong-78-registration-order.md)), or has no exemption, which cost 57 points ([WRONG-113](bugs/wrong-113-count-columns.md)).
 
 ## Results
 

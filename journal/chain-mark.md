@@ -3,7 +3,7 @@
 ## Problem
 
 If every replica that a run once had returns with an old disk, and no later replica can be reached, the servers cannot tell that state from a restart
-([LOSS-5](loss-5-added-replicas-forgotten.md)). A running worker already refused such a history. But it refused by exiting, and its launcher restarted it with no memory, so
+([LOSS-5](bugs/loss-5-added-replicas-forgotten.md)). A running worker already refused such a history. But it refused by exiting, and its launcher restarted it with no memory, so
 the fork had its quorum after a few seconds.
 
 ## Decision

@@ -6,10 +6,10 @@ This replaces the votes of cluster files in [membership.md](membership.md). The 
 
 Records stored the workers, the quorum and the replicas' names, but a change was whatever a majority of the replicas' cluster files said, and addresses were never stored.
 
-- Nothing ordered two files, so an old one could undo a change ([LOSS-9](loss-9-old-cluster-files.md)). Each fix added a guess: a revision, the round in which a replica saw an edit, a vote on each address.
+- Nothing ordered two files, so an old one could undo a change ([LOSS-9](bugs/loss-9-old-cluster-files.md)). Each fix added a guess: a revision, the round in which a replica saw an edit, a vote on each address.
 - Every host needed every bundle. When the three server hosts were replaced one after another and only they got bundles, the workers stopped after the third.
 - The leader could not change anything by itself, as a spare's takeover needs.
-- Whether a moved replica might lack rounds was derived from the history of the operator's file, in two more files per bundle ([LOSS-30](loss-30-unlisted-rounds.md) to [LOSS-63](loss-63-majority-moved-at-once.md)).
+- Whether a moved replica might lack rounds was derived from the history of the operator's file, in two more files per bundle ([LOSS-30](bugs/loss-30-unlisted-rounds.md) to [LOSS-63](bugs/loss-63-majority-moved-at-once.md)).
 
 ## Design
 
@@ -35,7 +35,7 @@ within that, the highest version, and writes it back under its own ballot before
 
 - A restarted replica copies the highest promise and value from the statuses of its [proof](replica-currency.md), and acknowledges nothing before. With the first two proofs those statuses intersect every majority.
   With the third, which needs only one ready peer, the launcher's volatile state still has all that this replica acknowledged.
-- An acknowledgement counts only if one incarnation gave it in two passes ([LOSS-12](loss-12-delayed-acknowledgements.md)), so a majority held the promise or value at one instant.
+- An acknowledgement counts only if one incarnation gave it in two passes ([LOSS-12](bugs/loss-12-delayed-acknowledgements.md)), so a majority held the promise or value at one instant.
 
 Copying a value is a delayed delivery that nobody counts, so it can make an unconfirmed value visible, but never chosen. A promise that a full disk cannot store equals an old disk.
 
@@ -77,7 +77,7 @@ every list that it has heard of, so that workers take it.
 | A change as a record in the chain | Round numbers are the chain's index, in every stored format and reader. |
 | Decide in the log, and store one value per version on the replicas, as for records | A rolled-back log leaves rival values of one version, so it needs the orphan handling of records again. A ballot orders them. |
 | Rank values by version, then ballot, and write back only a value that is newer than the head's | The first draft. It is safe, but a change that had timed out could take effect hours later, after reads and no-op requests had seen the earlier value. |
-| Store the promotion on both sets, and switch the register's acceptors there | If the new set then loses its majority, nothing can take the change back ([HANG-190](hang-190-reverted-replica-change.md)). |
+| Store the promotion on both sets, and switch the register's acceptors there | If the new set then loses its majority, nothing can take the change back ([HANG-190](bugs/hang-190-reverted-replica-change.md)). |
 | One revision for the whole list of servers | A second operator's edit of the quorum would take back the first one's move. |
 | A detached signature on each move | Every path already authenticates the operator: mutual TLS, or a bundle. Servers relay moves and do not lie, and no server takes a list from a worker. It would load a cryptography library into every process for nothing. |
 | `init` refuses while no leader answers | It cannot tell a stopped run from one that never started, and a later `finish_by` must be in force before the first round after a restart. |
@@ -107,14 +107,14 @@ Between sites, those five exchanges cost five round trips.
 
 ## What it cannot do
 
-- **Two of three hosts, lost at once and replaced at new addresses, need `resume`.** For the survivor that is [LOSS-63](loss-63-majority-moved-at-once.md): it may have been cut off while the other two committed, and their disks may be intact. Its own etcd member may lag
+- **Two of three hosts, lost at once and replaced at new addresses, need `resume`.** For the survivor that is [LOSS-63](bugs/loss-63-majority-moved-at-once.md): it may have been cut off while the other two committed, and their disks may be intact. Its own etcd member may lag
   just as much, and workers do not see the last round that a reader can. With the old addresses, the old disks are gone by the operator's word, and the run goes on by itself.
 - A host that was down while every server that it knew was replaced needs a new bundle. So does one that restarts on an empty disk from such an old bundle.
-- A majority of old disks that nobody contradicts ([LOSS-5](loss-5-added-replicas-forgotten.md)) remains the limit of the fault model; see [chain-mark.md](chain-mark.md).
+- A majority of old disks that nobody contradicts ([LOSS-5](bugs/loss-5-added-replicas-forgotten.md)) remains the limit of the fault model; see [chain-mark.md](chain-mark.md).
 
 ## What breaks
 
-- **The commit log's kind is fixed at round 0.** Growing from SQLite to etcd had given two leaders ([HANG-53](hang-53-etcd-added-to-sqlite.md)) and lost rounds ([LOSS-26](loss-26-sqlite-beside-etcd.md), [LOSS-30](loss-30-unlisted-rounds.md)). A one-host run that lists etcd
+- **The commit log's kind is fixed at round 0.** Growing from SQLite to etcd had given two leaders ([HANG-53](bugs/hang-53-etcd-added-to-sqlite.md)) and lost rounds ([LOSS-26](bugs/loss-26-sqlite-beside-etcd.md), [LOSS-30](bugs/loss-30-unlisted-rounds.md)). A one-host run that lists etcd
   members from the start can still grow. Stored runs that have grown resume, so the guard of LOSS-26 stays for their old bundles.
 - An edit by hand of a bundle's file changes nothing, and `status` says so. A run on 127.0.0.1 still takes edits of its own file, since it needs no bundles.
 - An appended worker is in the membership as soon as `init` returns, so deleting its entry again is refused, where it used to pass until the bundles were copied. `drain` takes it out of use.
@@ -124,7 +124,7 @@ Between sites, those five exchanges cost five round trips.
 
 The first leader of this release commits version 1. The workers, the quorum and the replicas come from the head, and the hosts' names and addresses from the replicas' files. It applies the files' other differences only if all of them agree and none
 is older than the revision that the run had adopted. A directory without a stored count is dated by its head. If the earlier release had recorded a move, every replica counts as moved once until that commit.
-One case is not carried over: a run that is upgraded while it waits after a return to its former hosts ([LOSS-61](loss-61-return-to-former-hosts.md)).
+One case is not carried over: a run that is upgraded while it waits after a return to its former hosts ([LOSS-61](bugs/loss-61-return-to-former-hosts.md)).
 
 ## Wrong guesses
 

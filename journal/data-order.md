@@ -5,8 +5,8 @@
 A restarted worker has to continue in its data without a checkpoint. Releases up to 0.2.3 probed the loader: they opened up to five epochs, compared
 fingerprints of their first batches, and guessed whether it shuffles, has a fixed order or consumes a queue. Each fix left a remainder:
 
-- A fixed order with a private augmentation looks like a queue, and was replayed ([WRONG-22](wrong-22-replayed-batches.md)).
-- A second epoch could wait for a lock of the first, or close a generator that the first had stored ([HANG-134](hang-134-probed-epochs.md), [HANG-142](hang-142-stream-cleanup.md)).
+- A fixed order with a private augmentation looks like a queue, and was replayed ([WRONG-22](bugs/wrong-22-replayed-batches.md)).
+- A second epoch could wait for a lock of the first, or close a generator that the first had stored ([HANG-134](bugs/hang-134-probed-epochs.md), [HANG-142](bugs/hang-142-stream-cleanup.md)).
 - A skip loaded its batches, and gave up after 30 s.
 
 Batches also depended on everything that had drawn random numbers before, so no other process could repeat a round.

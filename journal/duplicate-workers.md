@@ -22,4 +22,4 @@ ConfigError. No token, timer or stored state is needed. A worker's own reconnect
 the connection that it abandoned.
 
 The second process lives for about one TLS handshake, and may deliver a valid contribution in that time. Two coordinators can
-see them in opposite orders, so only the leader sends 4002: see [HANG-29](hang-29-launcher-races.md).
+see them in opposite orders, so only the leader sends 4002: see [HANG-29](bugs/hang-29-launcher-races.md).

@@ -30,11 +30,11 @@ On development builds of 0.2.0, 29 runs injected 811 faults, of 144 of the 146 k
 
 | Seed | Failure | Cause | Afterwards |
 |---|---|---|---|
-| 6204 | A deleted file was not repaired in time. | [The scrub slowed down on busy cores](hang-80-slow-scrub.md). | Fixed; the seed passes. |
+| 6204 | A deleted file was not repaired in time. | [The scrub slowed down on busy cores](bugs/hang-80-slow-scrub.md). | Fixed; the seed passes. |
 | 6300 | A change of five replicas took over 90 s. | Leaders kept losing their leases while two clusters shared three cores. | Not fixed; the seed passes with three cores of its own. |
 | 6302 | `check_quorum` rejected the offset of a scaled update that `median` had included. | The checker's bound was for unscaled updates. | The same history passes the corrected check. |
-| 6501 | In one round, a worker had half its recorded weight in part of the model. | Not established; [probably the filter of single tensors](other-21-unrecorded-tensor-weight.md), whose weights no record has. | Open. |
-| 6501 | A worker logged a wrong download before it exited after `resume`. | [It took the one error for the other](other-20-resume-as-wrong-download.md). | Fixed; the seed was not repeated. |
+| 6501 | In one round, a worker had half its recorded weight in part of the model. | Not established; [probably the filter of single tensors](bugs/other-21-unrecorded-tensor-weight.md), whose weights no record has. | Open. |
+| 6501 | A worker logged a wrong download before it exited after `resume`. | [It took the one error for the other](bugs/other-20-resume-as-wrong-download.md). | Fixed; the seed was not repeated. |
 
 The counts include the repetitions. No other run in this table violated a check. The runs of the membership used
 `--kind membership --faults-per-seed 24 --overlap-probability 0.5 --parameter-count 0` (20 and 0.4 for the first two), with up to six clusters on four cores. **The results on separate

@@ -16,7 +16,7 @@ A restarted replica first copies the newest record that it can find, and then ne
 |---|---|---|
 | Every replica has answered, with its disk read | An exposed round that none of them has is lost in every copy | A new run; a restart of all hosts |
 | Ready peers that intersect every majority | One of them acknowledged each exposed round, and has run ever since | One restart, with no commit log |
-| A commit log that has a head, one ready peer, and [an uninterrupted launcher](loss-1-two-etcd-clusters.md) | The log has each round since its last rollback. etcd starts without a quorum only while every replica holds every round, so any ready replica has the rounds before that | A replica restarts while another site is down |
+| A commit log that has a head, one ready peer, and [an uninterrupted launcher](bugs/loss-1-two-etcd-clusters.md) | The log has each round since its last rollback. etcd starts without a quorum only while every replica holds every round, so any ready replica has the rounds before that | A replica restarts while another site is down |
 | `pullpush resume --round N` | The operator takes the risk, and must name the round, so that two empty disks show as `--round 0` | A host is lost for good and another one reboots |
 
 ## Options

@@ -12,5 +12,5 @@ The fixer of recovery read these on release 0.2.2, and ran neither.
 
 | Lead | Finding |
 |---|---|
-| A change of the replicas that the commit log has decided still waits after its edit is reverted ([HANG-190](hang-190-reverted-replica-change.md)). | That round lacks its storage majority, so P4 requires the pause, and it may have been exposed, so P2 forbids replacing it. An empty replacement for the lost replica ends the wait. |
+| A change of the replicas that the commit log has decided still waits after its edit is reverted ([HANG-190](bugs/hang-190-reverted-replica-change.md)). | That round lacks its storage majority, so P4 requires the pause, and it may have been exposed, so P2 forbids replacing it. An empty replacement for the lost replica ends the wait. |
 | A run that would have to skip over a tenth of its schedule per round skips nothing, and misses `finish_by`. | [The manual](../docs/commands.md#deadlines) promises that: the run keeps its schedule, exits with 7 and stays resumable. |

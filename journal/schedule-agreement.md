@@ -13,7 +13,7 @@ A function or a decay factor was compared only between workers with the same ini
 The last is exact, and shows a difference in round 1. Nothing describes a scheduler class of the script's own, so its factor is compared round by round, among all workers, to 1e-4. That resolution covers a rate in a float32 tensor. The current
 factor is also still compared exactly between workers with the same initial rate, which finds a differing `eta_min`.
 
-The cost is one kind of script that used to run: a function or a class with an absolute floor, on workers with different initial rates. Its factors differ, and [cannot be told](wrong-12-assigned-options.md) from a wrong length. A relative floor works.
+The cost is one kind of script that used to run: a function or a class with an absolute floor, on workers with different initial rates. Its factors differ, and [cannot be told](bugs/wrong-12-assigned-options.md) from a wrong length. A relative floor works.
 
 ## Added groups (WRONG-244)
 

@@ -23,7 +23,7 @@ ordinary damage. In ascending order, a crash would leave a head whose snapshot n
 
 | User | What it needs | Change |
 |---|---|---|
-| The [proofs of currency](replica-currency.md), etcd's start, the moves of [LOSS-63](loss-63-majority-moved-at-once.md) | That no later round exists | None. A ready replica still has the head and can rebuild its model. |
+| The [proofs of currency](replica-currency.md), etcd's start, the moves of [LOSS-63](bugs/loss-63-majority-moved-at-once.md) | That no later round exists | None. A ready replica still has the head and can rebuild its model. |
 | A change of the replicas | That the removed replica can be discarded | A majority of the new set must have each round. Requiring all of them would keep a replacement under a new name from voting for the whole copy. |
 | Moving a running replica | The same | Refused if one of its rounds would be on a minority. |
 | Moving a stopped replica, which was always allowed | That the others are complete, or else not ready, so that the run pauses | This was the dangerous one: stop, edit and start each host in turn, and training never pauses while the history disappears. It is refused if no answering replica has some round. A lost host looks the same, so the operator states that with `--allow-missing-rounds`. |

@@ -1,7 +1,7 @@
 """Matrix products whose bits are the same on every CPU.
 
 `@` calls BLAS, whose order of summation and use of fused multiply-add depend on the CPU and on the thread count. The
-weights of a round must not, so rules use `multiply_arrays`. See journal/wrong-21-older-filter-state.md.
+weights of a round must not, so rules use `multiply_arrays`. See journal/bugs/wrong-21-older-filter-state.md.
 """
 
 from __future__ import annotations

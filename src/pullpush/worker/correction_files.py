@@ -1,4 +1,4 @@
-"""Keeps a worker's drift correction across restarts. See journal/accuracy-17-late-restart.md.
+"""Keeps a worker's drift correction across restarts. See journal/bugs/accuracy-17-late-restart.md.
 
 Two files are overwritten in turn, so a kill during a write leaves the previous one. They are not synced: a
 correction is only an estimate, and one that is COPY_INTERVAL rounds old serves as well as the last round's.

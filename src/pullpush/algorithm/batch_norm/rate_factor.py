@@ -14,7 +14,7 @@ MARGIN = 1.25
 
 @dataclass
 class RateFactor:
-    """`value` follows the round's highest rate so far: see journal/wrong-1-rising-rate.md."""
+    """`value` follows the round's highest rate so far: see journal/bugs/wrong-1-rising-rate.md."""
 
     peak_rates: Doubles = field(default_factory=lambda: np.zeros(0))
     """The highest learning rate so far of each parameter group."""

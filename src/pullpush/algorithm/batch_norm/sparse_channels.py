@@ -1,4 +1,4 @@
-"""The channels that rarely fire, and so train as in plain BatchNorm: see journal/wrong-67-dead-channels.md."""
+"""The channels that rarely fire, and so train as in plain BatchNorm: see journal/bugs/wrong-67-dead-channels.md."""
 
 import numpy as np
 

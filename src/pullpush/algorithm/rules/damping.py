@@ -1,4 +1,4 @@
-"""Lowers the outer rate while the outer step oscillates. See journal/accuracy-1-outer-oscillation.md.
+"""Lowers the outer rate while the outer step oscillates. See journal/bugs/accuracy-1-outer-oscillation.md.
 
 In a stable run, the aggregate consists of the workers' averaged noise and of progress. In an oscillating run it far
 exceeds that noise, and either reverses the previous aggregate or does not continue the recent ones.

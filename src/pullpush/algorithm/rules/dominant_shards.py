@@ -1,4 +1,4 @@
-"""Suspends a large shard's exemption from the weight cap. See journal/accuracy-8-largest-shards.md.
+"""Suspends a large shard's exemption from the weight cap. See journal/bugs/accuracy-8-largest-shards.md.
 
 The other filters' limits assume that f workers have about f / n of the weight. An exempt shard can have several times
 that. The model follows such a shard, so if it is honest, its bias stays at the median worker's or at its own usual

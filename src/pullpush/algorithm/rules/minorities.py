@@ -1,4 +1,4 @@
-"""Finds the workers that share a large bias with f others. See journal/accuracy-5-exclusive-classes.md.
+"""Finds the workers that share a large bias with f others. See journal/bugs/accuracy-5-exclusive-classes.md.
 
 The group filter's limits come from the median group. If most workers are alike, the holders of a class that the others
 lack exceed them severalfold. Any f + 1 workers include an honest one, so a bias that each of them has is honest.
@@ -23,7 +23,7 @@ MAX_COMPONENT = 12.0
 """Of a residual along a displacement of the model, in multiples of the median row's component."""
 COSINE_GAP_RANGE = (0.5, 0.7)
 """Of a row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. The median is
-below 0.45 on Dirichlet shards, and above 0.75 on sorted ones. See journal/accuracy-13-classes-of-few-workers.md."""
+below 0.45 on Dirichlet shards, and above 0.75 on sorted ones. See journal/bugs/accuracy-13-classes-of-few-workers.md."""
 REVERSED_COSINE_RANGE = (-0.6, -0.2)
 """Of a deviation's cosine with its sender's long sum, as a multiple of the (f + 1)-th lowest: from trust 0 to 1."""
 CLIPPED_COSINE_RANGE = (0.3, 0.7)
@@ -57,7 +57,7 @@ def compute_bias_change_losses(
     """Returns the trust to remove from at most `group_size` workers whose `deviations` do not continue their `rows`.
 
     In a fragmented fleet every worker has a large bias, so the group filter accepts another one in its place. An honest
-    bias keeps its direction, and grows if its worker loses weight. See journal/accuracy-50-changed-bias.md.
+    bias keeps its direction, and grows if its worker loses weight. See journal/bugs/accuracy-50-changed-bias.md.
     """
     units = normalize_rows(rows).astype(np.float32)
     cosines = (units[is_sealed] * normalize_rows(deviations)).sum(axis=1)

@@ -1,4 +1,4 @@
-"""Relaxes the clip of a worker whose data the model lacks. See journal/accuracy-27-new-class-of-one-worker.md.
+"""Relaxes the clip of a worker whose data the model lacks. See journal/bugs/accuracy-27-new-class-of-one-worker.md.
 
 After a warm start the other workers have converged, so their norms are no limit for that worker's. Its first update is
 unrelated to theirs. Its later ones repeat their direction, and become shorter as the model follows them. The other

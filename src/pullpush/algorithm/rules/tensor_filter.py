@@ -1,4 +1,4 @@
-"""Limits each worker's persistent deviation in each tensor. See journal/accuracy-2-small-tensors.md.
+"""Limits each worker's persistent deviation in each tensor. See journal/bugs/accuracy-2-small-tensors.md.
 
 The group filter measures whole updates, so it cannot see a tensor that has a small share of their norm.
 """

@@ -1,4 +1,4 @@
-"""Stores a run's failure and its retry as a commit is stored. See journal/wrong-180-forgotten-failure.md."""
+"""Stores a run's failure and its retry as a commit is stored. See journal/bugs/wrong-180-forgotten-failure.md."""
 
 from pullpush.protocol import routes
 from pullpush.protocol.messages import RunFailure

@@ -1,4 +1,4 @@
-"""Finds out whether a coordinator's address leads to another process. See journal/hang-15-same-name-host.md."""
+"""Finds out whether a coordinator's address leads to another process. See journal/bugs/hang-15-same-name-host.md."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""How a new etcd cluster becomes the run's commit log. See journal/loss-1-two-etcd-clusters.md."""
+"""How a new etcd cluster becomes the run's commit log. See journal/bugs/loss-1-two-etcd-clusters.md."""
 
 from pullpush.errors import UnavailableError
 from pullpush.protocol.log_id import NO_LOG_ID, LogId

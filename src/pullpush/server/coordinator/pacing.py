@@ -71,7 +71,7 @@ def compute_pause_reserve(
     """Returns the part of `available_seconds` to keep free: what `pauses` have left of the declared `pause_seconds`.
 
     That total is for `planned_step_count` steps. A run without time for them all keeps only the share of the steps
-    that fit, and one more pause. See journal/wrong-116-periodic-validation.md.
+    that fit, and one more pause. See journal/bugs/wrong-116-periodic-validation.md.
     """
     paused_step_seconds = max(pause_seconds / planned_step_count, pauses.seconds / max(pauses.step_count, 1))
     step_count = max(available_seconds - pauses.longest_seconds, 0) / (step_seconds + paused_step_seconds)

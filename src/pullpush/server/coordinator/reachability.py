@@ -1,4 +1,4 @@
-"""The live aggregators that workers report as unreachable. See journal/hang-136-unreachable-aggregator.md."""
+"""The live aggregators that workers report as unreachable. See journal/bugs/hang-136-unreachable-aggregator.md."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Set

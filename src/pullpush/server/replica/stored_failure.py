@@ -1,4 +1,4 @@
-"""A run's failure on a replica's disk. See journal/wrong-180-forgotten-failure.md."""
+"""A run's failure on a replica's disk. See journal/bugs/wrong-180-forgotten-failure.md."""
 
 import contextlib
 from pathlib import Path

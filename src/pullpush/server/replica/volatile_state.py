@@ -1,4 +1,4 @@
-"""State that outlives a replica's process, but not its launcher. See journal/loss-1-two-etcd-clusters.md.
+"""State that outlives a replica's process, but not its launcher. See journal/bugs/loss-1-two-etcd-clusters.md.
 
 It is in an unlinked file, so unlike a disk it cannot return with older content.
 """

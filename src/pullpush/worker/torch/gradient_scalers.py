@@ -1,4 +1,4 @@
-"""Repairs a gradient scaler after a divergence: see journal/hang-132-collapsed-scale.md."""
+"""Repairs a gradient scaler after a divergence: see journal/bugs/hang-132-collapsed-scale.md."""
 
 from typing import Any
 

@@ -1,4 +1,4 @@
-"""Reads from the autograd graph which channels a layer computed: see journal/wrong-78-registration-order.md."""
+"""Reads from the autograd graph which channels a layer computed: see journal/bugs/wrong-78-registration-order.md."""
 
 import contextlib
 import re

@@ -1,4 +1,4 @@
-"""Detects a shard that one class dominates, without its labels: see journal/wrong-32-site-brightness.md."""
+"""Detects a shard that one class dominates, without its labels: see journal/bugs/wrong-32-site-brightness.md."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
