@@ -1,4 +1,4 @@
-"""Whether a run's outer step never settled. journal/accuracy-1-outer-oscillation.md explains the threshold."""
+"""Whether a run's outer step never settled. journal/bugs/accuracy-1-outer-oscillation.md explains the threshold."""
 
 from pullpush.inspection.run_statistics import RunStatistics
 

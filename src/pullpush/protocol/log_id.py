@@ -1,4 +1,4 @@
-"""Which etcd cluster is the run's commit log. See journal/loss-1-two-etcd-clusters.md."""
+"""Which etcd cluster is the run's commit log. See journal/bugs/loss-1-two-etcd-clusters.md."""
 
 from msgspec import Struct
 

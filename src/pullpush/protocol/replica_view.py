@@ -83,7 +83,7 @@ def _is_overtaken(
     """Returns whether a majority may have committed rounds that `resumption` gives up, and no round follows it.
 
     One of that majority has then lost its hold with its disk. Without `is_certain`, absent replicas count as part of
-    it. See journal/loss-20-overtaken-resume.md.
+    it. See journal/bugs/loss-20-overtaken-resume.md.
     """
     heads = {name: status.head for name, status in statuses.items() if status.head}
     if any(head.generation == resumption.head_generation for head in heads.values()):

@@ -1,4 +1,4 @@
-"""When a member may replace its own etcd cluster. See journal/hang-30-failure-during-rejoin.md.
+"""When a member may replace its own etcd cluster. See journal/bugs/hang-30-failure-during-rejoin.md.
 
 While a member rejoins, the cluster has one voter fewer, so one more failure takes its quorum. The voters that still
 run are then in every quorum. So the cluster cannot have gone on without them, and none of them is a replaced host.
