@@ -41,14 +41,13 @@ def _get_pointers(context, builder, signature, arguments):
     ]
 
 
-def _get_vector_pointer(builder, base, stride, row, vector=0):
+def _get_vector_pointer(builder, base, stride, row):
     row = stride.type(row) if isinstance(row, int) else row
-    offset = builder.add(builder.mul(stride, row), stride.type(vector * LANE_COUNT))
-    return builder.bitcast(builder.gep(base, [offset]), _VECTOR.as_pointer())
+    return builder.bitcast(builder.gep(base, [builder.mul(stride, row)]), _VECTOR.as_pointer())
 
 
 def _shuffle(builder, first, second, lanes):
-    return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), LANE_COUNT)(lanes))
+    return builder.shuffle_vector(first, second, ir.VectorType(ir.IntType(32), len(lanes))(lanes))
 
 
 def _broadcast(builder, scalar):
@@ -56,24 +55,21 @@ def _broadcast(builder, scalar):
     return _shuffle(builder, first_lane, first_lane, [0] * LANE_COUNT)
 
 
-def _define_tile(row_count, vector_count):
+def _define_tile(row_count):
     def emit(context, builder, signature, arguments):
         output, a, b, inner_count, column_count, row_stride, inner_stride = _get_pointers(
             context, builder, signature, arguments
         )
-        cells = [(row, vector) for row in range(row_count) for vector in range(vector_count)]
-        sums = {cell: cgutils.alloca_once_value(builder, _VECTOR(None)) for cell in cells}
+        sums = [cgutils.alloca_once_value(builder, _VECTOR(None)) for _ in range(row_count)]
         with cgutils.for_range(builder, inner_count) as loop:
             column = builder.gep(a, [builder.mul(loop.index, inner_stride)])
-            for row, vector in cells:
+            right = builder.load(_get_vector_pointer(builder, b, column_count, loop.index), align=4)
+            for row, total in enumerate(sums):
                 scalar = builder.load(builder.gep(column, [builder.mul(row_stride, row_stride.type(row))]))
-                right = builder.load(_get_vector_pointer(builder, b, column_count, loop.index, vector), align=4)
                 product = builder.fmul(_broadcast(builder, scalar), right, flags=["contract"])
-                builder.store(
-                    builder.fadd(builder.load(sums[row, vector]), product, flags=["contract"]), sums[row, vector]
-                )
-        for cell in cells:
-            builder.store(builder.load(sums[cell]), _get_vector_pointer(builder, output, column_count, *cell), align=4)
+                builder.store(builder.fadd(builder.load(total), product, flags=["contract"]), total)
+        for row, total in enumerate(sums):
+            builder.store(builder.load(total), _get_vector_pointer(builder, output, column_count, row), align=4)
 
     @intrinsic
     def multiply_tile(_, output, a, b, inner_count, column_count, row_stride, inner_stride):
@@ -82,21 +78,29 @@ def _define_tile(row_count, vector_count):
     return multiply_tile
 
 
-_multiply_8x32 = _define_tile(8, 2)
-_multiply_8x16 = _define_tile(8, 1)
-_multiply_2x16 = _define_tile(2, 1)
+# A tile's sums must fit into AVX2's 16 registers: 8 x 32 values spill, and take twice the time.
+_multiply_4x16 = _define_tile(4)
+_multiply_2x16 = _define_tile(2)
 
 
 @intrinsic
 def _transpose_tile(_, output, source, row_count, column_count):
     def emit(context, builder, signature, arguments):
         output, source, row_count, column_count = _get_pointers(context, builder, signature, arguments)
-        rows = [builder.load(_get_vector_pointer(builder, source, column_count, row), align=4) for row in range(16)]
-        masks = [[half + lane // 2 + 16 * (lane % 2) for lane in range(16)] for half in (0, 8)]
-        for _ in range(4):  # four perfect shuffles transpose 16 rows
-            rows = [_shuffle(builder, rows[row], rows[row + 8], mask) for row in range(8) for mask in masks]
-        for row, values in enumerate(rows):
-            builder.store(values, _get_vector_pointer(builder, output, row_count, row), align=4)
+        pointer_type = ir.VectorType(ir.FloatType(), 8).as_pointer()
+
+        def get_pointers(base, stride):
+            return [builder.bitcast(_get_vector_pointer(builder, base, stride, row), pointer_type) for row in range(8)]
+
+        rows = [builder.load(pointer, align=4) for pointer in get_pointers(source, column_count)]
+        masks = [0, 8, 1, 9, 4, 12, 5, 13], [2, 10, 3, 11, 6, 14, 7, 15]
+        rows = [_shuffle(builder, rows[row], rows[row + 1], mask) for row in (0, 2, 4, 6) for mask in masks]
+        masks = [0, 1, 8, 9, 4, 5, 12, 13], [2, 3, 10, 11, 6, 7, 14, 15]
+        rows = [_shuffle(builder, rows[row], rows[row + 2], mask) for row in (0, 1, 4, 5) for mask in masks]
+        masks = [0, 1, 2, 3, 8, 9, 10, 11], [4, 5, 6, 7, 12, 13, 14, 15]
+        rows = [_shuffle(builder, rows[row], rows[row + 4], mask) for mask in masks for row in range(4)]
+        for values, pointer in zip(rows, get_pointers(output, row_count), strict=True):
+            builder.store(values, pointer, align=4)
 
     return numba.void(output, source, numba.int64, numba.int64), emit
 
@@ -105,30 +109,22 @@ def _transpose_tile(_, output, source, row_count, column_count):
 def multiply(output, a, b, row_count, inner_count, column_count, is_a_transposed):
     """Computes `output = a @ b`. `row_count` must be even and `column_count` a multiple of LANE_COUNT."""
     row_stride, inner_stride = (1, row_count) if is_a_transposed else (inner_count, 1)
-    row = 0
-    while row < row_count:
-        height = 8 if row + 8 <= row_count else 2
-        column = 0
-        while column < column_count:
+    for row in range(0, row_count, 4):
+        for column in range(0, column_count, LANE_COUNT):
             target = output[row * column_count + column :]
             left = a[row * row_stride :]
             right = b[column:]
-            if height == 2:
-                _multiply_2x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
-            elif column + 32 <= column_count:
-                _multiply_8x32(target, left, right, inner_count, column_count, row_stride, inner_stride)
-                column += 16
+            if row + 4 <= row_count:
+                _multiply_4x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
             else:
-                _multiply_8x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
-            column += 16
-        row += height
+                _multiply_2x16(target, left, right, inner_count, column_count, row_stride, inner_stride)
 
 
 @compile_function
 def transpose(output, source, row_count, column_count):
-    """Writes the transpose of `source`, whose two sizes must be multiples of LANE_COUNT."""
-    for row in range(0, row_count, LANE_COUNT):
-        for column in range(0, column_count, LANE_COUNT):
+    """Writes the transpose of `source`, whose two sizes must be multiples of 8."""
+    for row in range(0, row_count, 8):
+        for column in range(0, column_count, 8):
             _transpose_tile(
                 output[column * row_count + row :], source[row * column_count + column :], row_count, column_count
             )
