@@ -68,7 +68,7 @@ def main():
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--rounds", type=int, default=31, help="31 leaves the longest replay after a snapshot")
     parser.set_defaults(compute_seconds=0.0, stragglers=False, together=False, resnet=False, seed=0)
-    parser.set_defaults(slow_site=None, join_after_seconds=None)
+    parser.set_defaults(slow_site=None, join_after_seconds=None, trace=None)
     options = parser.parse_args()
     run = RunSettings(rounds=options.rounds)
     use_etcd = bool(shutil.which("etcd"))

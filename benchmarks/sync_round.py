@@ -8,7 +8,8 @@ loopback or in network namespaces with capped links:
 
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
 `pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
-options. Workers are spread evenly over hosts, so sites with more hosts are larger. After the run, `usage` on a server
+options. An auditor host runs `pullpush auditor` with `python -m benchmarks.sync_resnet`.
+Workers are spread evenly over hosts, so sites with more hosts are larger. After the run, `usage` on a server
 host prints its servers' CPU time and peak memory, and the bytes that it sent to other sites.
 """
 
@@ -31,7 +32,7 @@ import numpy as np
 import pullpush
 from benchmarks.run_figures import measure_servers, print_figures, summarize_run
 from benchmarks.sync_network import CappedNetwork
-from benchmarks.sync_workload import WorkerProcesses, create_tensors, get_local_steps
+from benchmarks.sync_workload import WorkerProcesses, create_tensors
 from pullpush.algorithm.settings import AlgorithmSettings
 from pullpush.config import ClusterFile, Config, RunSettings, WorkerGroup
 from pullpush.launcher.local.local_cluster import SITE_NAMES, LocalCluster
@@ -45,12 +46,12 @@ WARMUP_ROUNDS = 3
 
 
 def get_settings(options):
-    algorithm = {"rule": "audited" if options.auditors else options.rule}
+    algorithm = {"rule": "audited" if options.auditors or options.auditor_hosts else options.rule}
     if options.download_bits:
         algorithm["download_bits"] = options.download_bits
     run = RunSettings(
         rounds=options.rounds + WARMUP_ROUNDS,
-        local_steps=get_local_steps(options),
+        local_steps=options.local_steps,
         deadline_seconds=options.deadline_seconds,
     )
     return run, AlgorithmSettings(**algorithm)
@@ -88,17 +89,16 @@ def measure_site_traffic(config, network):
     return {site: round((counts[1][site] - counts[0][site]) / round_count / 1e6, 1) for site in network.hosts}
 
 
-def plan_auditors(options, network):
-    """Returns the cluster file's table. Each auditor reads only its own site's shards."""
-    if not options.auditors:
+def plan_auditors(options, hosts):
+    """Returns the cluster file's table for pairs of a site and a host. Each auditor reads only its site's shards."""
+    if not hosts:
         return {}
     from pullpush.config import AuditorSpec  # Earlier releases, which this benchmark also measures, have none.
 
-    sites = zip(range(options.auditors), itertools.cycle(network.hosts))
     return {
         "auditors": tuple(
-            AuditorSpec(name=f"auditor-{i}", host=network.hosts[site][-1], site=site, port=options.first_port + i)
-            for i, site in sites
+            AuditorSpec(name=f"auditor-{i}", host=host, site=site, port=options.first_port + i)
+            for i, (site, host) in enumerate(hosts)
         )
     }
 
@@ -119,7 +119,8 @@ def run_capped(options):
         options.directory = options.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         server_hosts = {site: hosts[:server_host_count] for site, hosts in network.hosts.items()}
         worker_hosts = {site: hosts[server_host_count:-1] for site, hosts in network.hosts.items()}
-        write_plan(options, server_hosts, worker_hosts, **plan_auditors(options, network))
+        auditor_hosts = itertools.cycle((site, hosts[-1]) for site, hosts in network.hosts.items())
+        write_plan(options, server_hosts, worker_hosts, list(itertools.islice(auditor_hosts, options.auditors)))
         save_initial_model(options)
         config = load_config(options)
         servers = [create_server_process(config, name, options.directory / f"{name}.log") for name in config.servers]
@@ -148,10 +149,11 @@ def parse_hosts(entries):
 
 
 def run_plan(options):
-    write_plan(options, parse_hosts(options.server_hosts), parse_hosts(options.worker_hosts))
+    auditor_hosts = [(site, host) for site, hosts in parse_hosts(options.auditor_hosts).items() for host in hosts]
+    write_plan(options, parse_hosts(options.server_hosts), parse_hosts(options.worker_hosts), auditor_hosts)
 
 
-def write_plan(options, server_hosts, worker_hosts, **tables):
+def write_plan(options, server_hosts, worker_hosts, auditor_hosts):
     ports = collections.defaultdict(lambda: itertools.count(options.first_port))
     servers = plan_servers(server_hosts, True, lambda host: next(ports[host]))
     hosts = [(site, host) for site, names in worker_hosts.items() for host in names]
@@ -160,6 +162,7 @@ def write_plan(options, server_hosts, worker_hosts, **tables):
         WorkerGroup(host=host, site=site, count=count) for (site, host), count in zip(hosts, counts, strict=True)
     )
     run, algorithm = get_settings(options)
+    tables = plan_auditors(options, auditor_hosts)
     document = ClusterFile(run=run, algorithm=algorithm, servers=servers, workers=workers, **tables)
     options.directory.mkdir(parents=True, exist_ok=True)
     document.save(options.directory / "cluster.toml")
@@ -214,6 +217,7 @@ def main():
     parser.add_argument("--parameters", type=int, default=25_000_000)
     parser.add_argument("--tensors", type=int, default=161)
     parser.add_argument("--compute-seconds", type=float, default=13.0, help="the median worker's time for H steps")
+    parser.add_argument("--local-steps", type=int, default=500)
     parser.add_argument("--stragglers", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument(
         "--together", action="store_true", help="end all steps on a wall-clock multiple of --compute-seconds"
@@ -235,6 +239,8 @@ def main():
     parser.add_argument("--directory", type=Path, help="holds the cluster file and the data")
     parser.add_argument("--server-hosts", nargs="+", metavar="SITE=HOST,HOST")
     parser.add_argument("--worker-hosts", nargs="+", metavar="SITE=HOST,HOST")
+    parser.add_argument("--auditor-hosts", nargs="+", default=[], metavar="SITE=HOST,HOST")
+    parser.add_argument("--trace", type=Path, metavar="HOST.json", help="the workers' rows, for `benchmarks.timeline`")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--host", help="this host's name in the cluster file")
     options = parser.parse_args()

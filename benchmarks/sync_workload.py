@@ -15,6 +15,7 @@ import numpy as np
 from benchmarks.run_figures import read_peak_megabytes
 from pullpush.demo.stragglers import get_relative_slowdown
 from pullpush.protocol.layout import TensorSpec
+from pullpush.transport.client import Transport
 from pullpush.worker.array_worker import ArrayWorker
 
 _SLOW_SITE_FACTOR = 3
@@ -28,6 +29,20 @@ class RoundMeter:
         self.rows = []
         self._stop = None
         self._other_thread_seconds = 0.0
+        self._requests = []
+
+    def time_requests(self):
+        """Adds the route and duration of each completed request of this process to the rows."""
+        send_request = Transport.request
+
+        @contextlib.asynccontextmanager
+        async def send_timed_request(transport, server, path, *arguments, **options):
+            started_at = time.monotonic()
+            async with send_request(transport, server, path, *arguments, **options) as response:
+                yield response
+            self._requests.append((path.strip("/").split("/")[0], round(time.monotonic() - started_at, 4)))
+
+        Transport.request = send_timed_request
 
     def record_stop(self):
         self._stop = time.monotonic(), time.thread_time()
@@ -42,9 +57,10 @@ class RoundMeter:
             stopped_at, thread_seconds = self._stop
             cpu_seconds = time.thread_time() - thread_seconds + other_thread_seconds - self._other_thread_seconds
             phases = {name: reached_at - stopped_at for name, reached_at in milestones.items()}
-            self.rows.append(
-                {"round": round_number - 1, "idle": time.monotonic() - stopped_at, "cpu": cpu_seconds} | phases
-            )
+            idle_seconds = time.monotonic() - stopped_at
+            row = {"round": round_number - 1, "idle": idle_seconds, "cpu": cpu_seconds, "requests": self._requests}
+            self.rows.append(row | phases | {"stopped_at": time.time() - idle_seconds})
+            self._requests = []
         self._other_thread_seconds = other_thread_seconds
 
 
@@ -52,10 +68,6 @@ def _import_resnet():
     from benchmarks import sync_resnet  # Hosts without --resnet need no torch.
 
     return sync_resnet
-
-
-def get_local_steps(options):
-    return _import_resnet().LOCAL_STEPS if options.resnet else 500
 
 
 def create_tensors(options):
@@ -126,6 +138,7 @@ class WorkerProcesses:
         self._context = multiprocessing.get_context("fork")
         self._results = self._context.Queue()
         self._processes = []
+        self._trace_path = options.trace
         self._training_megabytes = None
         if options.resnet:
             run_worker = _import_resnet().run_worker
@@ -139,12 +152,15 @@ class WorkerProcesses:
         for index in indices:
             get_round_seconds = functools.partial(_get_round_seconds, options, config, index)
             with enter_host(index):
-                self._start_process(functools.partial(run_worker, config, index, get_round_seconds=get_round_seconds))
+                function = functools.partial(run_worker, config, index, get_round_seconds=get_round_seconds)
+                self._start_process(function, config.worker_sites[index])
 
     def wait_for_figures(self, first_round):
         """Returns the workers' figures for the rounds after `first_round`, once all workers have ended."""
         results = self._collect_results()
         rows = [row for worker_rows, _ in results for row in worker_rows if row["round"] > first_round]
+        if self._trace_path:
+            self._trace_path.write_text(json.dumps(rows))
         numbers = sorted({row["round"] for row in rows})
         idle_seconds = [statistics.mean(row["idle"] for row in rows if row["round"] == number) for number in numbers]
         phases = ("encoded", "delivered", "sealed", "committed", "verified", "idle")
@@ -157,10 +173,13 @@ class WorkerProcesses:
             "idle_seconds_median": statistics.median(idle_seconds),
         }
 
-    def _start_process(self, function):
+    def _start_process(self, function, site=None):
         def run():
-            function(meter := RoundMeter())
-            self._results.put((meter.rows, read_peak_megabytes(os.getpid())))
+            meter = RoundMeter()
+            if self._trace_path:
+                meter.time_requests()
+            function(meter)
+            self._results.put(([row | {"site": site} for row in meter.rows], read_peak_megabytes(os.getpid())))
 
         self._processes.append(self._context.Process(target=run, daemon=True))
         self._processes[-1].start()
