@@ -10,8 +10,12 @@ On real processes, a compiled model was refused, and one that was exported in tr
 **Failed attempts.** On 2.4, `torch.compiler.reset()` turned the refusal into a compiler error. With `inline_inbuilt_nn_modules` too, plain models worked,
 but a checkpointed one silently got other weights.
 
-**What stays open.** On 2.5.0, 2.6.0, 2.7.0 and 2.8.0, a checkpoint inside the compiled function gives running means up to 0.02 from the expected ones, probably because the recomputation counts the batch again.
-`torch.export.unflatten` itself fails on one test's model before 2.8, and one test reached the limit of recompilations on 2.8.
+**The compiled checkpoint was no fault.** On 2.5 to 2.8 it gave running means up to 0.025 from those of a model without a checkpoint, which was listed as a wrong result.
+But plain BatchNorm does the same there, without pullpush: `num_batches_tracked` is 2 after one batch, since the recomputation counts the batch again. An eager checkpoint does so on every release.
+The averages divide by the number of calls, so they stay unbiased, and only favor recent batches more. On 2.6.0 and 2.8.0 the compiled checkpoint equals the eager one to float32 rounding, and the test now requires that.
+Refusing it, or raising the lowest torch to 2.9, would have cost users a working setup for no gain.
+
+**Other failures on old releases.** `torch.export.unflatten` itself fails on one test's model before 2.8, and one test reached the limit of recompilations on 2.8.
 With 2.5.0 and the other lowest versions, 2,327 tests passed and three failed: that of `unflatten`, one where a compiled optimizer step is compiled again in round 2, and an accuracy limit, by 0.1 points.
 
 **Cost.** Users of torch 2.4 must upgrade it.

@@ -149,10 +149,7 @@ def test_scripted_model_trains_like_the_original(train_round, form):
     torch.testing.assert_close(train_round(model, calls.get(form)), train_round(create_network()))
 
 
-OLDER_TORCH = pytest.mark.xfail(torch.__version__ < "2.9", reason="HANG-140: a compiled checkpoint gives other buffers")
-
-
-@pytest.mark.parametrize("has_checkpoint", [False, pytest.param(True, marks=OLDER_TORCH)])
+@pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_model_that_was_compiled_before_the_round_trains_like_the_original(train_round, has_checkpoint):
     def create_call(model):
         return (lambda batch: checkpoint(model, batch, use_reentrant=False)) if has_checkpoint else model
@@ -163,7 +160,9 @@ def test_model_that_was_compiled_before_the_round_trains_like_the_original(train
     compiled = torch.compile(create_call(model), backend="aot_eager", fullgraph=True)
     compiled(create_batches()[0])
     expected(create_batches()[0])
-    torch.testing.assert_close(train_round(model, compiled), train_round(expected))
+    # HANG-140: up to torch 2.8, a compiled recomputation counts the batch again, as an eager one always does.
+    run_expected = create_call(expected) if torch.__version__ < "2.9" else None
+    torch.testing.assert_close(train_round(model, compiled), train_round(expected, run_expected))
 
 
 @pytest.mark.parametrize("is_reentrant", [False, True])
