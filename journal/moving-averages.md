@@ -27,7 +27,7 @@ On four workers with four of eight classes each, 10 rounds of 50 steps and a dec
 
 ## Finding it
 
-The default must be right, so the worker looks for modules with the class and the shapes of the model or of a child, and for lists and dicts with the model's shapes, as diffusers keeps them. A copy counts as an average once one update was an interpolation, exact but for rounding, that
+The default must be right, so the worker looks for modules with the class and the shapes of any module of the model, and for lists and dicts with such a module's shapes, as diffusers keeps them. A copy counts as an average once one update was an interpolation, exact but for rounding, that
 went only part of the way. That is the test for write-backs, with the same tolerance. A teacher never changes, and a snapshot of the best model moves the whole way, so both are left alone.
 
 Three first attempts failed.
@@ -36,5 +36,23 @@ Three first attempts failed.
 - With constant gradients, a second network's own steps looked like interpolations. Tensors that an optimizer trains are now excluded.
 - Any list of two short tensors matched a toy model. A found copy now needs a tensor of 16 values, and the same kind of dtype.
 
-A script may create its average late, so the search repeats, for at most 0.2% of the time. It takes 0.3 s with ResNet-50 and both trainers imported (CPU time on a loaded machine). An average inside the model can feed the loss, as BYOL's does. It must then survive a restart and be replayable, so it is
+A script may create its average late, so the search repeats, for at most 0.2% of the time. With ResNet-50, a copy, a ResNet-101 teacher and both trainers imported, it takes 0.7 to 1.0 s, and the 116 candidates 0.4 ms a batch (CPU time on a loaded machine; 0.3 s and 0.03 ms when only direct children counted). An average inside the model can feed the loss, as BYOL's does. It must then survive a restart and be replayable, so it is
 synchronized as buffers: the median of the workers' averages. One outside the model is in no `CarriedState`; if the loss uses it, an audit's self-test refuses the script.
+
+## Nested modules, and why the search stays (WRONG-280)
+
+Release 0.4.0 paired copies only with the model and its direct children. A search of the heap is also the kind of code that stated facts have replaced elsewhere, so these were considered.
+
+| Option | Verdict |
+|---|---|
+| Only `moving_averages=`, and no search | 120 lines fewer, but each script that followed the manual of 0.4.0 silently loses up to 13 points again. |
+| The same, and `AveragedModel.update_parameters` states its source | Exact for that class. A loop over `lerp_` is silently wrong again. |
+| Refuse an undeclared average | The refusal needs the same search. It would end a night when SWA starts at three quarters, where following the average is right. |
+| Refuse any undeclared copy before round 1 | It refuses teachers and snapshots, and misses an average that is created later. |
+| Trace the data flow with a torch function mode or dispatch mode | Exact only while it is on, and an update may come every 32nd step or late. A mode that is always on slows each operator, and makes `torch.compile` retrace or skip. Not tried. |
+| **Pair every module, list and dict with every module of the same shapes** | Chosen. |
+
+The search only lists candidates. A copy is overwritten only after the test for an interpolation, which is exact but for rounding, so a wrong candidate costs time and changes nothing.
+All candidates share the samples of a tensor, since a teacher's 48 equal layers and a student's 24 make 1,152 pairs. A container is read again for each sample, because the common `shadow[name] = decay * shadow[name] + ...` had never been followed, not even if declared.
+
+What remains (WRONG-460) has no tensors with a module's shapes, or no container that lasts: a NumPy array, a flat vector, or a dict that each update builds anew.

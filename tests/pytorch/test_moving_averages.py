@@ -74,21 +74,60 @@ def test_averages_equal_the_average_of_the_commits_and_other_copies_are_left_alo
                     torch.testing.assert_close(weight.detach(), expected, atol=1e-4, rtol=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-280: only copies of a direct child are found")
-def test_undeclared_average_of_a_nested_module_is_the_same_on_all_workers(tmp_path):
+def create_module_average(source):
+    average = copy.deepcopy(source)
+    return lambda: interpolate(average.parameters(), source.parameters()), lambda: average.weight
+
+
+def create_list_average(source):
+    average = [parameter.detach().clone() for parameter in source.parameters()]
+    return lambda: interpolate(average, source.parameters()), lambda: average[0]
+
+
+def create_reassigned_average(source):
+    average = copy.deepcopy(source.state_dict())
+
+    def update_average():
+        for name, tensor in source.state_dict().items():
+            average[name] = DECAY * average[name] + (1 - DECAY) * tensor
+
+    return update_average, lambda: average["weight"]
+
+
+def create_array_average(source):
+    average = source.weight.detach().numpy().copy()
+    return lambda: interpolate([torch.from_numpy(average)], [source.weight]), lambda: torch.from_numpy(average)
+
+
+OUTSIDE_TORCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="WRONG-460: it is no copy of a module")
+
+
+@pytest.mark.parametrize(
+    "create_average",
+    [
+        create_module_average,
+        create_list_average,
+        create_reassigned_average,
+        pytest.param(create_array_average, marks=OUTSIDE_TORCH),
+    ],
+)
+def test_undeclared_average_of_a_nested_module_follows_the_commits(tmp_path, create_average):
+    """WRONG-280"""
+
     def train_worker(index):
-        model = nn.Sequential(create_model())
+        model = nn.Sequential(nn.Sequential(create_model()))
         optimizer = torch.optim.SGD(model.parameters(), 0.02)
-        average = copy.deepcopy(model[0][1])
+        update_average, get_weight = create_average(model[0][0][1])
         with Worker(model, optimizer, cluster.config.path, index=index) as worker:
             for _ in worker.iterate([None]):
                 take_step(model, optimizer, index)
-                interpolate(average.parameters(), model[0][1].parameters())
-        return average.weight.detach()
+                update_average()
+        return get_weight().detach()
 
     run = {"worker_count": 2, "rounds": ROUNDS, "local_steps": LOCAL_STEPS, "algorithm": PLAIN_AVERAGE}
-    with start_cluster(tmp_path, nn.Sequential(create_model()), **run) as cluster:
-        torch.testing.assert_close(*run_workers(train_worker, 2), atol=1e-4, rtol=0)
+    with start_cluster(tmp_path, nn.Sequential(nn.Sequential(create_model())), **run) as cluster:
+        for weight in run_workers(train_worker, 2):
+            torch.testing.assert_close(weight, compute_expected_average(cluster, "0.0.1.weight", 1), atol=1e-4, rtol=0)
 
 
 def test_average_that_is_updated_before_the_step_follows_the_commits(tmp_path):

@@ -1,11 +1,11 @@
 """Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md."""
 
-import gc
-import itertools
+import contextlib
 import time
-from collections import OrderedDict
-from collections.abc import Iterable, Mapping
-from typing import Any
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from functools import cached_property
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
@@ -13,16 +13,17 @@ from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
 
 from pullpush.errors import ConfigError
-from pullpush.protocol.layout import remove_compile_prefixes
-from pullpush.worker.torch.instances import find_instances
+from pullpush.worker.torch.instances import find_objects, list_subclasses
 from pullpush.worker.torch.tensors import get_tensors
 
 Average = nn.Module | Iterable[Tensor]
 """A copy of a module, or of its parameters."""
+Shapes = tuple[Hashable, ...]
 
+_TENSOR_CLASSES = frozenset({Tensor, nn.Parameter})
 _SEARCH_TIME_FRACTION = 0.002
-_MAX_PROBE_COUNT = 64
-"""The search takes longer with each, and a dataset's samples can have the shape of a small model's parameter."""
+_MAX_COPY_COUNT = 64
+"""Of equal shapes. Each is sampled after every batch, and a dataset's samples can have the shapes of a layer."""
 _SAMPLE_SIZE = 48
 _MIN_FOUND_SIZE = 16
 """Any change of a single value is an interpolation."""
@@ -30,49 +31,79 @@ _MAX_RELATIVE_ERROR = 1e-3
 """An update of an average is an interpolation, exact but for rounding."""
 
 
+class _Pair(NamedTuple):
+    """A tensor of a copy, which is `container[key]`, and its source in the model."""
+
+    container: Any
+    key: Hashable
+    first_tensor: Tensor
+    source: Tensor
+
+    def get_copy(self) -> Tensor:
+        """A loop may update its average by assigning new tensors to the container."""
+        with contextlib.suppress(LookupError):
+            if _describe_tensor(tensor := self.container[self.key]) == _describe_tensor(self.source):
+                return tensor  # type: ignore[no-any-return]
+        return self.first_tensor
+
+
+class _Trace:
+    """Samples of one tensor, at a round's start and after each of its batches."""
+
+    def __init__(self, get_tensor: Callable[[], Tensor]) -> None:
+        self._get_tensor = get_tensor
+        size = get_tensor().numel()
+        count = min(size, _SAMPLE_SIZE)
+        self._indices = torch.arange(count, device=get_tensor().device) * size // count
+        self._samples: list[Tensor] = []
+
+    def record(self) -> None:
+        tensor = self._get_tensor().detach()
+        self._samples.append(tensor.take(self._indices.to(tensor.device)))
+
+    @cached_property
+    def values(self) -> Tensor:
+        return torch.stack([sample.to(self._indices.device) for sample in self._samples]).to("cpu", torch.float64)
+
+
 class _Follower:
     """A copy of some of the model's tensors. It is a moving average once the script has interpolated it toward them."""
 
-    def __init__(self, pairs: list[tuple[Tensor, Tensor]], *, is_average: bool) -> None:
+    def __init__(self, pairs: list[_Pair], *, is_average: bool) -> None:
         self.pairs = pairs
-        """Each tensor of the copy, and its source."""
         self.is_average = is_average
         self._round_start: tuple[Tensor, ...] | None = None
         self._decay = 1.0
         self._has_started = False
-        self._samples: list[Tensor] = []
 
-    def begin_round(self) -> None:
+    def begin_round(self, traces: dict[int, _Trace]) -> None:
+        """Adds a tensor of the copy and its source to `traces`, which all followers share."""
         # The last large tensor has dense gradients, unlike an embedding.
-        self._sampled_pair = max(
-            reversed(self.pairs), key=lambda pair: (pair[1].requires_grad, min(pair[1].numel(), _SAMPLE_SIZE))
+        self._sampled_pair = pair = max(
+            reversed(self.pairs), key=lambda pair: (pair.source.requires_grad, min(pair.source.numel(), _SAMPLE_SIZE))
         )
-        size = self._sampled_pair[1].numel()
-        count = min(size, _SAMPLE_SIZE)
-        self._indices = [(torch.arange(count) * size // count).to(tensor.device) for tensor in self._sampled_pair]
-        self._samples = []
-        self.record_batch()
+        traces[id(pair.first_tensor)], traces[id(pair.source)] = _Trace(pair.get_copy), _Trace(lambda: pair.source)
         if self._has_started:
-            self._round_start = tuple(average.detach().clone() for average, _ in self.pairs)
+            self._round_start = tuple(pair.get_copy().detach().clone() for pair in self.pairs)
 
-    def record_batch(self) -> None:
-        self._samples += map(Tensor.take, map(Tensor.detach, self._sampled_pair), self._indices)
-
-    def measure_decay(self) -> None:
+    def measure_decay(self, traces: dict[int, _Trace]) -> None:
         """Finds the part of the copy that the script's updates in this round have kept."""
-        averages, sources = (torch.stack(self._samples[index::2]).to("cpu", torch.float64) for index in range(2))
+        pair, self._decay = self._sampled_pair, 1.0
+        averages = traces[id(pair.first_tensor)].values
+        if torch.equal(averages[0], averages[-1]):
+            return
+        sources = traces[id(pair.source)].values
         changes = averages.diff(dim=0)
         # A loop updates its average after the optimizer's step, or before it as in MoCo.
         paths = torch.stack([sources[1:], sources[:-1]]) - averages[:-1]
         fractions = (paths * changes).sum(2) / paths.square().sum(2)
         errors, choices = (fractions[..., None] * paths - changes).norm(dim=2).nan_to_num(torch.inf).min(0)
         fractions = fractions.gather(0, choices[None])[0]
-        rounding_errors = torch.finfo(self._sampled_pair[0].dtype).eps * averages[1:].norm(dim=1)
+        rounding_errors = torch.finfo(pair.first_tensor.dtype).eps * averages[1:].norm(dim=1)
         sizes = changes.norm(dim=1)
         is_interpolation = errors <= _MAX_RELATIVE_ERROR * sizes + rounding_errors
         is_partial = (fractions > 0) & (fractions < 1 - _MAX_RELATIVE_ERROR)  # A snapshot moves the whole way.
         self.is_average |= bool((is_interpolation & is_partial & (sizes > 4 * rounding_errors)).any())
-        self._samples = []
         self._decay = float((1 - fractions[fractions.isfinite()]).prod().clamp(0, 1))
 
     @torch.no_grad()
@@ -80,8 +111,8 @@ class _Follower:
         """The sources must hold the committed model. The first commit replaces whatever this process started with."""
         if self._has_started and not self._round_start:
             return
-        for index, (average, source) in enumerate(self.pairs):
-            average.copy_(source)
+        for index, pair in enumerate(self.pairs):
+            average = pair.get_copy().copy_(pair.source)
             if self._round_start and average.is_floating_point():
                 average.lerp_(self._round_start[index].to(average), self._decay)
         self._round_start, self._has_started = None, True
@@ -90,12 +121,13 @@ class _Follower:
 class MovingAverages:
     """Replaces each round's updates of an average, which follow this worker's steps, by one toward the commit.
 
-    `declared` has averages and their sources. Copies of the model, its tensors or a child are found without that.
+    `declared` has averages and their sources. Copies of any module of the model are found without that.
     """
 
     def __init__(self, model: nn.Module, declared: Iterable[tuple[Average, nn.Module]]) -> None:
         self._model = model
         self._followers: list[_Follower] = []
+        self._traces: dict[int, _Trace] = {}
         self._call_count = 0
         self._next_search_at = 0.0
         model_ids = set(map(id, model.parameters()))
@@ -108,7 +140,7 @@ class MovingAverages:
             pairs = _pair_declared_tensors(average, source)
             if any(id(tensor) not in model_ids for tensor in source.parameters()):
                 raise ConfigError(f"moving_averages: the source {type(source).__name__} is not a part of the model")
-            if inner_tensors := [tensor for tensor, _ in pairs if id(tensor) in model_ids]:
+            if inner_tensors := [pair.first_tensor for pair in pairs if id(pair.first_tensor) in model_ids]:
                 self.inner_tensors += inner_tensors
             else:
                 self._followers.append(_Follower(pairs, is_average=True))
@@ -125,42 +157,26 @@ class MovingAverages:
         if self._call_count > 2 and started_at < self._next_search_at:
             return
         self._followers = [follower for follower in self._followers if follower.is_average]
-        model, *children = (getattr(part, "_orig_mod", part) for part in (self._model, *self._model.children()))
-        children = [child for child in children if any(tensor.requires_grad for tensor in child.parameters())]
-        found: list[Any] = find_instances(Optimizer, Tensor, *map(type, (model, *children)))
-        # The model's own tensors are no copy, and neither is a second network of the same architecture.
-        groups = [
-            group for part in found if isinstance(part, Optimizer) for group in vars(part).get("param_groups", [])
-        ]
-        trained = [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
-        trained += get_tensors(model).values()
-        modules = [part for part in found if isinstance(part, nn.Module)]
-        containers = _find_containers([part for part in found if type(part) in (Tensor, nn.Parameter)], model)
-        for sources, copies in ([model], modules), (children, modules), ([model], containers):
-            known = [*trained, *(tensor for follower in self._followers for tensor, _ in follower.pairs)]
-            addresses = {tensor.data_ptr() for tensor in known}
-            # Among children of equal shapes, only the script's updates show which one is a copy's source.
-            for source, copy in itertools.product(sources, copies):
-                if type(copy) is type(source) or not isinstance(copy, nn.Module):
-                    pairs = [pair for pair in _pair_tensors(copy, source) if pair[0].data_ptr() not in addresses]
-                    if any(tensor.requires_grad and tensor.numel() >= _MIN_FOUND_SIZE for _, tensor in pairs):
-                        self._followers.append(_Follower(pairs, is_average=False))
+        followed = [pair.get_copy() for follower in self._followers for pair in follower.pairs]
+        self._followers += [_Follower(pairs, is_average=False) for pairs in _find_copies(self._model, followed)]
         self._next_search_at = started_at + (time.monotonic() - started_at) / _SEARCH_TIME_FRACTION
 
     def begin_round(self) -> None:
         """Call when the model holds the round's start."""
+        self._traces = {}
         for follower in self._followers:
-            follower.begin_round()
+            follower.begin_round(self._traces)
+        self.record_batch()
 
     def record_batch(self) -> None:
         """Call after each batch. It does not wait for the device."""
-        for follower in self._followers:
-            follower.record_batch()
+        for trace in self._traces.values():
+            trace.record()
 
     def finish_round(self) -> None:
         """Call after the round's last batch."""
         for follower in self._followers:
-            follower.measure_decay()
+            follower.measure_decay(self._traces)
 
     def follow_commit(self) -> None:
         """Call when the model holds a committed model."""
@@ -169,37 +185,89 @@ class MovingAverages:
                 follower.follow_commit()
 
 
-def _find_containers(tensors: list[Tensor], model: nn.Module) -> list[Any]:
-    """Returns the lists and dicts that hold a tensor with the shape of the model's largest trainable parameter."""
-    shape = max(model.parameters(), key=lambda parameter: (parameter.requires_grad, parameter.numel())).shape
-    probes = [tensor for tensor in tensors if not tensor.is_nested and tensor.shape == shape][:_MAX_PROBE_COUNT]
-    return [referrer for referrer in gc.get_referrers(*probes) if type(referrer) in (list, dict, OrderedDict)]
+def _find_copies(model: nn.Module, followed: list[Tensor]) -> list[list[_Pair]]:
+    """Pairs each module, list and dict of the process with each module of `model` that has the same shapes.
+
+    Among modules of equal shapes, only the script's updates show which one is a copy's source.
+    """
+    sources: defaultdict[Shapes, dict[Hashable, list[Tensor]]] = defaultdict(dict)
+    for tensors in (tensors for module in model.modules() for tensors in _list_copyable_tensors(module) if tensors):
+        sources[_describe_tensors(tensors)][tuple(map(id, tensors))] = tensors
+    # The model's own tensors are no copy, and neither is a second network that an optimizer trains, or its state.
+    excluded = [*followed, *get_tensors(model).values()]
+    module_classes = {type(module) for module in model.modules() if next(module.parameters(), None) is not None}
+    lengths, containers = set(map(len, sources)), list[Any]()
+    for part in find_objects({list, dict, OrderedDict, *module_classes, *list_subclasses(Optimizer)}):
+        if type(part) in (list, dict, OrderedDict):
+            if len(part) in lengths and not _TENSOR_CLASSES.isdisjoint(map(type, _list_values(part))):
+                containers.append(part)
+        elif isinstance(part, Optimizer):
+            groups, states = vars(part).get("param_groups", []), _list_values(vars(part).get("state", {}))
+            excluded += [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
+            excluded += [value for state in states if isinstance(state, dict) for value in _list_values(state)]
+        elif "_modules" in vars(part) and not vars(part).get("_initializing"):
+            containers.append(get_tensors(part))
+    addresses = {tensor.data_ptr() for tensor in excluded if _describe_tensor(tensor)}
+    copies, copy_counts = [], Counter[Shapes]()
+    for container in sorted(containers, key=len, reverse=True):
+        items = _list_items(container)
+        shapes = _describe_tensors(tensor for _, tensor in items)
+        if shapes not in sources or copy_counts[shapes] == _MAX_COPY_COUNT:
+            continue
+        candidates = [
+            [pair for pair in _pair_tensors(container, items, tensors) if pair.first_tensor.data_ptr() not in addresses]
+            for tensors in sources[shapes].values()
+        ]
+        candidates = [pairs for pairs in candidates if any(map(_is_testable, pairs))]
+        copies += candidates
+        copy_counts[shapes] += bool(candidates)
+        addresses.update(pair.first_tensor.data_ptr() for pairs in candidates for pair in pairs)  # Skips its parts.
+    return copies
 
 
-def _pair_tensors(copy: Any, source: nn.Module) -> list[tuple[Tensor, Tensor]]:
-    """Returns nothing unless `copy` has the shapes of the state dict, the parameters or the trainable parameters."""
-    parameters = {remove_compile_prefixes(name): parameter for name, parameter in source.named_parameters()}
-    trainable = {name: parameter for name, parameter in parameters.items() if parameter.requires_grad}
+def _is_testable(pair: _Pair) -> bool:
+    return pair.source.requires_grad and pair.source.numel() >= _MIN_FOUND_SIZE
+
+
+def _list_copyable_tensors(source: nn.Module) -> list[list[Tensor]]:
+    """Returns what a copy of `source` may hold: the state dict, the parameters or the trainable parameters."""
+    parameters = list[Tensor](source.parameters())
+    return [list(get_tensors(source).values()), parameters, [tensor for tensor in parameters if tensor.requires_grad]]
+
+
+def _list_values(container: Any) -> list[Any]:
+    return list(container.values() if isinstance(container, dict) else container)
+
+
+def _list_items(container: Any) -> list[tuple[Hashable, Any]]:
+    return list(container.items() if isinstance(container, Mapping) else enumerate(container))
+
+
+def _describe_tensor(tensor: Any) -> Hashable:
+    """Returns what a copy shares with its source, or None for anything but a dense tensor."""
+    is_plain = type(tensor) in _TENSOR_CLASSES
+    is_dense = is_plain and tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
+    return (tensor.shape, tensor.is_floating_point()) if is_dense else None
+
+
+def _describe_tensors(tensors: Iterable[Any]) -> Shapes:
+    return tuple(map(_describe_tensor, tensors))
+
+
+def _pair_tensors(container: Any, items: list[tuple[Hashable, Any]], sources: list[Tensor]) -> list[_Pair]:
+    pairs = [_Pair(container, *item, source) for item, source in zip(items, sources, strict=True)]
+    copied = [pair for pair in pairs if pair.first_tensor is not pair.source and _describe_tensor(pair.source)]
+    return list({id(pair.first_tensor): pair for pair in copied}.values())
+
+
+def _pair_declared_tensors(average: Average, source: nn.Module) -> list[_Pair]:
+    copy = getattr(average, "module", average)  # torch's AveragedModel and timm's ModelEmaV3 hold the copy there.
     copy = get_tensors(copy) if isinstance(copy, nn.Module) else copy
-    copies = list(copy.values() if isinstance(copy, Mapping) else copy)
-    for sources in get_tensors(source), parameters, trainable:
-        if len(copies) == len(sources) and all(map(_has_same_shape, copies, sources.values())):
-            pairs = zip(copies, sources.values(), strict=True)
-            return list({id(pair[0]): pair for pair in pairs if pair[0] is not pair[1]}.values())
-    return []
-
-
-def _has_same_shape(tensor: object, source: Tensor) -> bool:
-    if not isinstance(tensor, Tensor) or type(tensor) not in (Tensor, nn.Parameter):
-        return False
-    is_dense = tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
-    return is_dense and tensor.shape == source.shape and tensor.is_floating_point() == source.is_floating_point()
-
-
-def _pair_declared_tensors(average: Average, source: nn.Module) -> list[tuple[Tensor, Tensor]]:
-    # torch's AveragedModel and timm's ModelEmaV3 hold the copy in `module`.
-    if pairs := _pair_tensors(getattr(average, "module", average), source):
-        return pairs
+    items = _list_items(container := copy if isinstance(copy, list | Mapping) else list(copy))
+    for sources in _list_copyable_tensors(source):
+        has_same_shapes = _describe_tensors(sources) == _describe_tensors(tensor for _, tensor in items)
+        if has_same_shapes and (pairs := _pair_tensors(container, items, sources)):
+            return pairs
     raise ConfigError(
         f"moving_averages: the {type(average).__name__} does not have the shapes of its source {type(source).__name__}"
     )

@@ -72,7 +72,7 @@ class Worker:
         epochs: The number of equal parts into which `iterate_epochs` divides the run.
         unfreeze: Parts of `model` that stay frozen for the given number of epochs, or without `epochs` of rounds.
         moving_averages: Moving averages and their sources in `model`, as a dict or as pairs. A copy of the model or of
-            one of its children needs no entry, unless it is a frozen part of the model.
+            one of its modules needs no entry, unless it is a frozen part of the model.
         index: This worker's identity; by default PULLPUSH_WORKER_INDEX.
         class_names: The class of each label index, which must agree with the other workers'. By default the dataset's
             `class_to_idx` or `classes`.
