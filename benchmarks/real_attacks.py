@@ -3,6 +3,7 @@
 python -m benchmarks.real_attacks DIRECTORY none shift backdoor -- --workers 20 --rounds 100 --local-steps 50 --seed 70
 
 The options after `--` go to `pullpush demo`. The attack `none` is the fault-free run, with the same auditors.
+evasive_attackers.py has the syntax of late and evasive attacks, such as `shift+intermittent@30`.
 The demo's workers share few cores, so its auditors replay far more rounds than a fleet's would. --duty-cycle lets
 them run for only that part of the time.
 """
@@ -10,8 +11,10 @@ them run for only that part of the time.
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -21,6 +24,7 @@ import psutil
 import safetensors.torch
 import torch
 
+from benchmarks.evasive_attackers import ATTACK_VARIABLE, FORGED_OFFSETS, parse_attack
 from benchmarks.honest_audits import find_child
 from pullpush.config import Config
 from pullpush.demo.attacker import add_trigger
@@ -58,11 +62,14 @@ def throttle_auditors(launcher: psutil.Popen, directory: Path, duty_cycle: float
 
 
 def run_attack(directory: Path, attack: str, demo_options: list[str], duty_cycle: float) -> dict:
-    options = ["--auditors", "2"] if attack == "none" else ["--byzantine", "0.1", "--attack", attack]
+    name = parse_attack(attack).name.replace(FORGED_OFFSETS, "forged-state")
+    options = ["--auditors", "2"] if attack == "none" else ["--byzantine", "0.1", "--attack", name]
     options += ["--set", "run.takeover_seconds=10", "--no-etcd", "--json", "--output-directory", str(directory)]
     with directory.with_suffix(".log").open("w") as log:
-        command = [sys.executable, "-m", "pullpush.cli", "demo", *options, *demo_options]
-        with psutil.Popen(command, stdout=subprocess.PIPE, stderr=log) as result:
+        command = [sys.executable, "-m", "benchmarks.evasive_attackers", "demo", *options, *demo_options]
+        with psutil.Popen(
+            command, stdout=subprocess.PIPE, stderr=log, env=os.environ | {ATTACK_VARIABLE: attack}
+        ) as result:
             if duty_cycle < 1:
                 throttle_auditors(result, directory, duty_cycle)
             output, _ = result.communicate()
@@ -70,7 +77,12 @@ def run_attack(directory: Path, attack: str, demo_options: list[str], duty_cycle
         return {"attack": attack, "exit_code": result.returncode}
     summary = json.loads(output)
     lines = map(json.loads, (directory / "rounds.jsonl").read_text().splitlines())
-    events = [(line["round"], event["worker"], event["verdict"]) for line in lines for event in line["audits"]]
+    events = [
+        (line["round"], event["worker"], event["verdict"], event.get("rounds", []))
+        for line in lines
+        for event in line["audits"]
+    ]
+    delays = [number - rounds[-1] for number, _, verdict, rounds in events if verdict == "passed"]
     shutil.rmtree(directory / "data")
     fields = "accuracy", "attackers", "convicted_workers", "audit_verdicts", "wall_seconds"
     return {
@@ -78,7 +90,8 @@ def run_attack(directory: Path, attack: str, demo_options: list[str], duty_cycle
         "exit_code": result.returncode,
         **{field: summary[field] for field in fields},
         "backdoor_success": measure_backdoor_success(directory),
-        "failed_audits": [event for event in events if event[2] not in ("passed", "repeat")],
+        "median_verdict_delay_rounds": statistics.median(delays or [0]),
+        "failed_audits": [event for event in events if event[2] != "passed"],
     }
 
 
