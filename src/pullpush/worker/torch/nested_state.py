@@ -13,6 +13,8 @@ from pullpush.errors import ConfigError
 from pullpush.protocol.layout import Array
 
 _STRUCTURE_NAME = "structure"
+_MAX_STRUCTURE_BYTES = 2**25
+"""Decoded JSON can take 20 times its size. The most tensors of a model, with five states each, need 13 MB."""
 _ALIGNMENT = 16
 _CONTAINER_CLASSES = {"list": list, "tuple": tuple}
 
@@ -34,8 +36,10 @@ def flatten_state(state: Any) -> dict[str, Array]:
 
 
 def unflatten_state(arrays: Mapping[str, Array]) -> Any:
-    """Inverts `flatten_state`. Each tensor returns to a device of its type."""
-    return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), arrays)
+    """Inverts `flatten_state`. Each tensor returns to a device of its type. `arrays` may be a hostile worker's."""
+    if (size := arrays[_STRUCTURE_NAME].nbytes) > _MAX_STRUCTURE_BYTES:
+        raise ValueError(f"the structure has {size} bytes; the limit is {_MAX_STRUCTURE_BYTES}")
+    return _decode_value(json.loads(arrays[_STRUCTURE_NAME].tobytes()), dict(arrays))
 
 
 def _encode_value(value: Any, tensors: list[Tensor]) -> Any:
@@ -58,11 +62,12 @@ def _encode_value(value: Any, tensors: list[Tensor]) -> Any:
     raise ConfigError(f"the optimizer's state holds a value of type {type(value).__name__}, which needs a pickle")
 
 
-def _decode_value(value: Any, arrays: Mapping[str, Array]) -> Any:
+def _decode_value(value: Any, arrays: dict[str, Array]) -> Any:
+    """Removes each array that it copies, so that repeated references cannot multiply the size of a state."""
     match value:
         case ["tensor", name, dtype, shape, order, device_type]:
             content = torch.empty(arrays[name].shape, dtype=torch.uint8)
-            content.numpy()[:] = arrays[name]
+            content.numpy()[:] = arrays.pop(name)
             tensor = content.view(vars(torch)[dtype]).view(shape)
             return tensor.permute(np.argsort(order).tolist()).to(device_type)
         case ["sparse", parts]:
