@@ -10,7 +10,7 @@ from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.errors import RefusedError
 from pullpush.protocol.layout import TensorSpec
-from pullpush.protocol.messages import PrepareRequest
+from pullpush.protocol.messages import PrepareRequest, StateDelta
 from pullpush.protocol.records import Commit, Record
 from pullpush.server.replica.chain import Chain, write_snapshot
 from pullpush.storage.model_state import ModelState, compute_model_hash
@@ -30,7 +30,11 @@ def create_run(directory, dtype, initial_value, size):
     write_snapshot(store, state, commit)
     store.write_record(record)
     request = PrepareRequest(
-        parent=record, attempt="1-b", aggregators=[], outer_coefficients=OuterCoefficients(1, 0), rule_state=b""
+        parent=record,
+        attempt="1-b",
+        aggregators=[],
+        outer_coefficients=OuterCoefficients(1, 0),
+        rule_state=StateDelta(b""),
     )
     return store, request
 

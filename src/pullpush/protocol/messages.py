@@ -215,6 +215,25 @@ class AggregatorOrder(Struct, frozen=True):
     plans: list[ReducePlan] = []
 
 
+class SumTable(Struct, frozen=True, kw_only=True):
+    """The change of float32 sums that lie `row_bytes` apart in a rule's state. All sizes are in bytes."""
+
+    offset: int
+    parent_offset: int
+    row_count: int
+    row_bytes: int
+    sum_bytes: int
+    groups: bytearray
+
+
+class StateDelta(Struct, frozen=True):
+    """A rule's state, given that of `parent_id`. Without tables, `exact` is the whole state."""
+
+    exact: bytes
+    parent_id: AttemptId | None = None
+    tables: list[SumTable] = []
+
+
 class PrepareRequest(Struct, frozen=True, kw_only=True):
     """Leader to replica: fetch an attempt's aggregate, derive the model and fsync what reproduces it."""
 
@@ -222,7 +241,7 @@ class PrepareRequest(Struct, frozen=True, kw_only=True):
     attempt: str
     aggregators: list[str]
     outer_coefficients: OuterCoefficients
-    rule_state: bytes
+    rule_state: StateDelta
     ballot: Ballot = NO_BALLOT
 
 

@@ -26,6 +26,23 @@ def _split_sections(stored: Floats) -> list[Floats]:
     return np.split(stored, shapes.prod(axis=1).cumsum())[:-1]
 
 
+def list_sums(stored: Floats) -> list[Floats]:
+    """Returns views of the workers' sums of sketches, with a row per worker. A state of an earlier layout has none."""
+    if len(sections := _split_sections(stored)) < 10:
+        return []
+    worker_rows = sections[0].reshape(-1, _ROW_SIZE)[_DISPLACEMENT_ROW_COUNT:]
+    tensor_sums, exemption_rows, persistence_rows, relaxation_rows = (
+        sections[index].reshape(len(worker_rows), -1) for index in (3, 4, 8, 9)
+    )
+    return [
+        worker_rows[:, :-1],
+        tensor_sums,
+        exemption_rows[:, :DIRECTION_SUM_SIZE],
+        persistence_rows[:, :SKETCH_SIZE],
+        relaxation_rows[:, -DIRECTION_SUM_SIZE:],
+    ]
+
+
 class FilterState:
     """A writable copy of a stored state, which consists of two-dimensional sections.
 

@@ -87,6 +87,14 @@ class AggregationRule(ABC):
         It must also give the same bits on every CPU: use `multiply_arrays` for `@`, and no power but the square.
         """
 
+    @staticmethod
+    def list_sums(stored: Floats) -> list[Floats]:
+        """Returns views of the tables in a state whose change in a round the leader may round by a tenth.
+
+        The length of their rows must be a multiple of 32.
+        """
+        return []
+
     def combine_coordinates(self, rows: Floats, byzantine_count: int) -> Floats:
         """Returns the aggregate of each column of `rows[contributor, coordinate]`, if `is_coordinate_wise`."""
         raise NotImplementedError(f"rule {self.settings.rule!r} is not coordinate-wise")

@@ -5,12 +5,14 @@ import numpy as np
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import compute_distances, multiply_arrays
 from pullpush.algorithm.rules.damping import compute_rate_factor
-from pullpush.algorithm.rules.filter_state import FilterState
+from pullpush.algorithm.rules.filter_state import FilterState, list_sums
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 
 
 class MeanRule(AggregationRule):
     """Weights by shard size alone, so it tolerates no Byzantine worker."""
+
+    list_sums = staticmethod(list_sums)
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
         ones = np.ones(len(inputs.workers))

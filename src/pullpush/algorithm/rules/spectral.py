@@ -12,7 +12,7 @@ from pullpush.algorithm.rules.dominant_shards import (
     compute_projection_factors,
     update_exemptions,
 )
-from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState
+from pullpush.algorithm.rules.filter_state import DEVIATION_SUM_DECAYS, FilterState, list_sums
 from pullpush.algorithm.rules.group_filter import filter_groups
 from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, RuleResult
 from pullpush.algorithm.rules.mean import compute_median_norm, compute_weighted_mean
@@ -53,6 +53,7 @@ class SpectralRule(AggregationRule):
     """Bounds the bias that any f workers can add to the aggregate, in one round, over a few and over hundreds."""
 
     caps_shard_weights = True
+    list_sums = staticmethod(list_sums)
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:
         filter_state = FilterState(state, inputs.worker_count, tensor_count=inputs.squared_norms.shape[1])

@@ -8,20 +8,30 @@ from functools import cached_property
 
 import numpy as np
 
-from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.shard_weights import compute_shard_weights
 from pullpush.config import Config
-from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan
-from pullpush.protocol.records import Commit, Record, SealedContribution, compute_settings_hash, get_fixed_settings
+from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan, StateDelta
+from pullpush.protocol.records import (
+    AttemptId,
+    Commit,
+    Record,
+    SealedContribution,
+    compute_settings_hash,
+    get_fixed_settings,
+)
 from pullpush.protocol.training_metrics import summarize_metrics
 from pullpush.server.aggregator.reduction import create_reduction
+from pullpush.server.coordinator.audits import history
 from pullpush.server.coordinator.audits.weighing import AuditedWeights, SealedAudits
 from pullpush.server.coordinator.batch_norm_votes import BatchNormVotes
 from pullpush.server.coordinator.pacing import Pace
 from pullpush.server.coordinator.round_state import Contribution, estimate_deadline
+from pullpush.server.coordinator.rule_state import RuleState
+from pullpush.server.state_delta import create_delta
 from pullpush.storage.model_state import Slicing
 
 
@@ -87,7 +97,7 @@ class Attempt:
         schedule_round = self._votes.position_schedule(pace.schedule_round, config.run)
         self._pace = Pace(schedule_round, pace.next_local_steps, pace.pauses)
         self.audited: AuditedWeights | None = None
-        result, self.stored_rule_state = self._run_rule(inputs, rule_state)
+        result = self._run_rule(inputs, rule_state)
         if result is None:
             fractions = np.isin(workers, list(reports)).astype(np.float64)
             weights = np.broadcast_to(fractions[:, None] / len(reports), inputs.squared_norms.shape).astype(np.float32)
@@ -101,17 +111,27 @@ class Attempt:
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
-        self._rule_state_bytes = self.stored_rule_state.tobytes()
 
-    def _run_rule(self, inputs: RuleInputs, state: Bytes | SealedAudits) -> tuple[RuleResult | None, Bytes]:
-        """Returns the result and the next state. A calibration round applies no update, so it has no result."""
+    def _run_rule(self, inputs: RuleInputs, state: Bytes | SealedAudits) -> RuleResult | None:
+        """A calibration round applies no update, so it has no result."""
         if isinstance(state, SealedAudits):
             self.audited = state.weigh_round(inputs, is_calibration=self._votes.is_calibration)
-            return self.audited.result, np.frombuffer(self.audited.stored_history, np.uint8)
-        if self._votes.is_calibration:
-            return None, state
-        result = self._rule.compute_weights(inputs, state.view(np.float32))
-        return result, result.state.view(np.uint8)
+            return self.audited.result
+        return None if self._votes.is_calibration else self._rule.compute_weights(inputs, state.view(np.float32))
+
+    def create_rule_state(self, parent: RuleState, generation: int) -> RuleState:
+        """Returns the state to store with this attempt. Call it only once, since it rounds the rule's sums."""
+
+        def list_sums(state: Bytes) -> list[Floats]:
+            return history.list_sums(state) if self.audited else self._rule.list_sums(state.view(np.float32))
+
+        if self.audited:
+            content = self.audited.history.encode(generation, self.round)
+        else:
+            content = parent.content.copy() if self._votes.is_calibration else self.rule_result.state.view(np.uint8)
+        delta = create_delta(parent.attempt_id, parent.content, content, list_sums)
+        next_history = self.audited.history.adopt_sums(content) if self.audited else None
+        return RuleState(AttemptId(self.round, self.id), content, delta, next_history)
 
     @cached_property
     def reduce_orders(self) -> list[tuple[str, ReducePlan]]:
@@ -141,7 +161,7 @@ class Attempt:
                 orders.append((name, plan))
         return orders
 
-    def plan_preparation(self, replica: str) -> PrepareRequest:
+    def plan_preparation(self, replica: str, rule_state: StateDelta) -> PrepareRequest:
         """Returns the order for one replica."""
         site = self._config.servers[replica].site if replica in self._config.servers else ""
         return PrepareRequest(
@@ -149,7 +169,7 @@ class Attempt:
             attempt=self.id,
             aggregators=self.placement.sites.get(site, self.placement.owners),
             outer_coefficients=self._coefficients,
-            rule_state=self._rule_state_bytes,
+            rule_state=rule_state,
         )
 
     def create_record(self, reply: PrepareReply, refusals: Mapping[int, str], revoked: frozenset[int]) -> Record:
@@ -208,7 +228,7 @@ class Attempt:
             next_deadline_seconds=estimate_deadline(headers, next_steps - (parent.next_local_steps or run.local_steps)),
         )
 
-    def count_site_bytes(self, leader_site: str) -> dict[str, int]:
+    def count_site_bytes(self, leader_site: str, delta: StateDelta) -> dict[str, int]:
         """Returns the payload bytes that leave each site: slices, sums, aggregates, sketches and the rule's state."""
         config = self._config
         slicing = self._slicing
@@ -238,5 +258,5 @@ class Attempt:
                     (worker_counts[site] + replica_sites.count(site)) * slicing.get_aggregate_size(index),
                 )
         for site in replica_sites:
-            add_transfer(leader_site, site, len(self._rule_state_bytes))
+            add_transfer(leader_site, site, len(delta.exact) + sum(len(table.groups) for table in delta.tables))
         return dict(totals)

@@ -111,7 +111,7 @@ class Leader:
 
             # Weigh: the rule decides on the sketches alone.
             placement = collector.state.placement
-            rule_state = audits.seal_round(contributions) if audits else run.rule_state
+            rule_state = audits.seal_round(contributions) if audits else run.rule_state.content
             attempt = await asyncio.to_thread(
                 Attempt, config, run.slicing, term.epoch, run.head, placement, contributions, rule_state, pace
             )
@@ -121,12 +121,13 @@ class Leader:
                 continue
 
             # Prepare: the aggregators sum, and a majority of the replicas derive and store the model.
-            reply = await prepare_attempt(term, collector, attempt, term.get_replica_sets(membership))
-            if reply and term.begin_commit(membership):
+            prepared = await prepare_attempt(term, collector, attempt, term.get_replica_sets(membership))
+            if prepared and term.begin_commit(membership):
                 break
-            if reply:
+            if prepared:
                 term.attempt_id = None
                 collector.update_placement()
+        reply, next_state = prepared
         prepared_at = time.monotonic()
 
         # Commit: the log decides, and a majority of the replicas store the record.
@@ -134,12 +135,12 @@ class Leader:
         record = self._create_record(attempt, reply, membership)
         self._newest_swap_round = record.round
         await commit_record(config, term.log, term.replicas, term.epoch, run.head, record)
-        timings = self._create_timings(attempt, record, weighed_at, prepared_at)
 
         # Announce: only now may a worker learn of the round.
-        run.advance_head(record, attempt.stored_rule_state)
-        if audits and attempt.audited:
-            audits.commit_attempt(attempt.audited.history)
+        run.advance_head(record, next_state)
+        timings = self._create_timings(attempt, record, weighed_at, prepared_at)
+        if audits and next_state.history:
+            audits.commit_attempt(next_state.history)
         self._pacer.close_round()
         self._round_seconds.append(time.monotonic() - collector.opened_at)
         collector.fleet.close_round(record.round, set(attempt.sealed), self._round_seconds[-1], collector.sealed_at)
@@ -200,7 +201,7 @@ class Leader:
             commit_seconds=time.monotonic() - prepared_at,
             sync_seconds=None,
             discarded_seconds=sum(member.train_seconds for member in record.sealed if member.trust == 0),
-            site_bytes=attempt.count_site_bytes(self.term.service.spec.site),
+            site_bytes=attempt.count_site_bytes(self.term.service.spec.site, self.term.run.rule_state.delta),
             attempt=attempt.id,
         )
 

@@ -8,54 +8,62 @@ from msgspec.structs import replace
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import PrepareReply, PrepareRequest
+from pullpush.protocol.messages import PrepareReply, PrepareRequest, StateDelta
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
 from pullpush.server.coordinator.replica_watch import POLL_SECONDS
+from pullpush.server.coordinator.rule_state import RuleState
 from pullpush.server.coordinator.term import Term
 
 EXCLUSION_SECONDS = 15.0
 """How long an aggregator gets no slices after it failed the third or a later attempt of a round."""
+
+_Prepared = tuple[PrepareReply, RuleState]
 
 _logger = logging.getLogger(__name__)
 
 
 async def prepare_attempt(
     term: Term, collector: Collector, attempt: Attempt, replica_sets: ReplicaSets
-) -> PrepareReply | None:
-    """Returns the majority's reply, or None if the attempt had to be abandoned and the round is open again."""
+) -> _Prepared | None:
+    """Returns the majority's reply and the state that it has stored, or None if the round is open again."""
     orders = attempt.reduce_orders
     incarnations = {name: attempt.placement.incarnations[name] for name, _ in orders}
 
     def exclude_aggregator(name: str) -> None:
         collector.links.exclude_aggregator(name, EXCLUSION_SECONDS if collector.abandoned_count >= 2 else 0)
 
-    async def run_exchange() -> PrepareReply:
+    async def run_exchange() -> _Prepared:
         # Workers learn of the attempt after the aggregators, since a broadcast to many blocks the event loop.
         await collector.exchange.run(
             orders, collector.links.send_plans, collector.announce_to_workers, exclude_aggregator
         )
         return await asyncio.Future()
 
-    async def watch_links() -> PrepareReply:
+    async def watch_links() -> _Prepared:
         await collector.changed.wait_until(lambda: not incarnations.items() <= collector.links.live.items())
         raise UnavailableError("an aggregator was lost")
 
-    async def watch_replica_change() -> PrepareReply:
+    async def watch_replica_change() -> _Prepared:
         """An attempt that changes the replicas needs a majority of the new ones, which may never return."""
         while replica_sets.sets <= term.get_replica_sets(term.membership).sets:
             await asyncio.sleep(POLL_SECONDS)
         raise UnavailableError("the change of the replicas no longer applies")
 
-    def plan_preparation(replica: str) -> PrepareRequest:
-        return replace(attempt.plan_preparation(replica), ballot=term.replicas.ballot)
+    async def store_attempt() -> _Prepared:
+        state = await asyncio.to_thread(attempt.create_rule_state, term.run.rule_state, term.run.generation)
+
+        def plan_preparation(replica: str) -> PrepareRequest:
+            delta = StateDelta(state.content.tobytes()) if replica in term.replicas.lacking_state else state.delta
+            return replace(attempt.plan_preparation(replica, delta), ballot=term.replicas.ballot)
+
+        return await term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation), state
 
     term.attempt_id = attempt.id
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"
     try:
-        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation)
-        return await race(run_exchange(), storing, watch_links(), watch_replica_change())
+        return await race(run_exchange(), store_attempt(), watch_links(), watch_replica_change())
     except TRANSIENT_ERRORS as error:
         _logger.warning("abandoned attempt %s of round %d: %s", attempt.id, attempt.round, error)
         collector.exchange.record_failure(is_repeated=collector.abandoned_count > 0)

@@ -7,12 +7,8 @@ import secrets
 import time
 from dataclasses import dataclass, field
 
-import numpy as np
-
-from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.outer import get_default_optimizer_kind
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.concurrency import wait_for_future
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
@@ -39,6 +35,7 @@ from pullpush.server.coordinator.first_membership import choose_first_membership
 from pullpush.server.coordinator.log_registration import fence_earlier_logs, is_log_registered
 from pullpush.server.coordinator.placement import choose_slice_count
 from pullpush.server.coordinator.replica_group import ReplicaGroup
+from pullpush.server.coordinator.rule_state import RuleState
 from pullpush.storage.model_file import load_initial_model
 from pullpush.storage.model_state import Slicing, compute_model_hash
 from pullpush.storage.replica_source import ReplicaSource
@@ -55,8 +52,7 @@ class RunState:
     slicing: Slicing
     first_commit: Commit
     head: Record
-    rule_state: Bytes
-    """As the replicas store it; empty if there is none."""
+    rule_state: RuleState
     revocations: frozenset[Revocation]
     membership: Membership
     """That of the head. Release 0.1.0 stored none, so the first one stands in."""
@@ -73,7 +69,7 @@ class RunState:
         """That of the rounds that this leader commits."""
         return self.resumption.generation
 
-    def advance_head(self, record: Record, rule_state: Bytes) -> None:
+    def advance_head(self, record: Record, rule_state: RuleState) -> None:
         """Makes `record` the head."""
         first = self.slicing.get_snapshot_round(record.round)
         self.recent_commits = [commit for commit in (*self.recent_commits, record.commit) if commit.round >= first]
@@ -190,14 +186,14 @@ def _check_newest_revision(config: Config, view: ReplicaView) -> None:
         )
 
 
-async def _read_rule_state(source: ReplicaSource, head: Record) -> Bytes:
+async def _read_rule_state(source: ReplicaSource, head: Record) -> RuleState:
     """Returns the rule's state after `head`, or an earlier one if no replica that may still return has that."""
 
-    async def fetch_state(attempt_id: AttemptId) -> Bytes:
-        return await source.fetch(routes.FILTER.get_path(*attempt_id, 0))
+    async def fetch_state(attempt_id: AttemptId) -> RuleState:
+        return RuleState(attempt_id, await source.fetch(routes.FILTER.get_path(*attempt_id, 0)))
 
     if head.round == 0:
-        return EMPTY_RULE_STATE.view(np.uint8)
+        return RuleState()
     with contextlib.suppress(UnavailableError):
         return await fetch_state(head.commit.id)
     view = await source.read_view()
@@ -213,7 +209,7 @@ async def _read_rule_state(source: ReplicaSource, head: Record) -> Bytes:
         _logger.warning("the filter continues from its state of round %d", max(offered).round)
         return await fetch_state(max(offered))
     _logger.warning("the filter starts with an empty state, since every copy is lost")
-    return EMPTY_RULE_STATE.view(np.uint8)
+    return RuleState()
 
 
 def _create_first_record(config: Config, membership: Membership, epoch: int, generation: int) -> Record:

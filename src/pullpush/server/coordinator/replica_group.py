@@ -51,6 +51,8 @@ class ReplicaGroup:
         """The last error of each replica whose newest call failed."""
         self.pending: set[str] = set()
         """The replicas that have not answered the current call."""
+        self.lacking_state: set[str] = set()
+        """The replicas that have refused a delta of the rule's state, and have prepared no attempt since."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
         self._timeout_seconds = CALL_TIMEOUT_SECONDS
         """Doubles at each timeout: a replica is silent while it fetches an aggregate, and a retry starts that again."""
@@ -129,8 +131,13 @@ class ReplicaGroup:
                     votes[get_vote(reply)][name] = reply
                     self.errors.pop(name, None)
                     pending.discard(name)
+                    if route.name == routes.PREPARE.name:
+                        self.lacking_state.discard(name)
                     break
                 except TRANSIENT_ERRORS as error:
+                    if isinstance(error, RefusedError) and error.reason == "no-state":
+                        self.lacking_state.add(name)
+                        continue
                     self.errors[name] = str(error)
                     if time.monotonic() >= started_at + timeout_seconds:
                         self._timeout_seconds = max(self._timeout_seconds, 2 * timeout_seconds)

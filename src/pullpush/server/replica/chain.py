@@ -95,7 +95,7 @@ class Chain:
                 number, attempt, _ = path.name.split(".", 2)
                 if number.isdigit() and int(number) > head.round:
                     self._candidate_files.add(AttemptId(int(number), attempt))
-            self.filter_files.load(head.round)
+            await self.filter_files.load(head.round)
             missing_rounds = await asyncio.to_thread(self.store.find_missing_rounds, self.slicing, head.round)
             self.missing = MissingRounds(missing_rounds)
         self.head = head
@@ -149,12 +149,17 @@ class Chain:
 
         writes = asyncio.gather(
             asyncio.to_thread(write_aggregate),
-            asyncio.to_thread(self.filter_files.write, attempt_id, request.rule_state),
+            self.filter_files.write_delta(attempt_id, request.rule_state),
+            return_exceptions=True,
         )
         try:
             model_hash = await self._compute_candidate(payloads, request.outer_coefficients)
         finally:
-            aggregate_hashes, _ = await writes
+            aggregate_hashes, state_error = await writes  # Neither may outlast the lock.
+        if isinstance(aggregate_hashes, BaseException):
+            raise aggregate_hashes
+        if state_error:
+            raise state_error
         self._candidate_id = attempt, model_hash  # Only now may a commit rely on the aggregate being stored.
         return PrepareReply(model_hash, aggregate_hashes)
 

@@ -1,61 +1,131 @@
-"""A replica's copies of the rule's state: one per prepared attempt, and that of the newest committed round."""
+"""A replica's copies of the rule's state: that of the newest committed round, and a delta per prepared attempt."""
 
+import asyncio
 import contextlib
+from pathlib import Path
+
+import msgspec
+import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.errors import IntegrityError
+from pullpush.concurrency import Signal
+from pullpush.errors import IntegrityError, RefusedError
 from pullpush.files import read_checked, write_checked
+from pullpush.protocol.messages import StateDelta
 from pullpush.protocol.records import AttemptId
+from pullpush.server.state_delta import apply_delta
 from pullpush.storage.store import Store
+
+_STATE_SUFFIX = "filter"
+_DELTA_SUFFIX = "delta.filter"
 
 
 class FilterFiles:
-    """A committed state is removed only for a newer one, since an empty state restores the attackers' weights."""
+    """A committed state is removed only for a newer one, since an empty state restores the attackers' weights.
+
+    A delta is merged with its parent after the commit, and at the latest before the next delta is stored.
+    """
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._stored: set[AttemptId] = set()
+        self._files: set[tuple[AttemptId, str]] = set()
+        self._committed_round = 0
+        self._lock = asyncio.Lock()
+        self._committed = Signal()
         self.newest: AttemptId | None = None
         """The newest committed round whose state is here."""
 
-    def load(self, head_round: int) -> None:
+    async def load(self, head_round: int) -> None:
         """Finds the files on the disk."""
-        self._stored.clear()
-        self.newest = None
-        for path in sorted(self._store.rounds_directory.glob("*.*.filter")):
-            number, attempt, _ = path.name.split(".", 2)
-            attempt_id = AttemptId(int(number), attempt)
-            self._stored.add(attempt_id)
-            with contextlib.suppress(IntegrityError):
-                if attempt_id.round <= head_round and self._store.read_record(attempt_id.round).commit.id == attempt_id:
-                    self.newest = attempt_id
+        async with self._lock:
+            self._files.clear()
+            self._committed_round = 0
+            self.newest = None
+            for path in sorted(self._store.rounds_directory.glob("*.*.filter")):
+                number, attempt, suffix = path.name.split(".", 2)
+                attempt_id = AttemptId(int(number), attempt)
+                self._files.add((attempt_id, suffix))
+                with contextlib.suppress(IntegrityError):
+                    if int(number) <= head_round and self._store.read_record(int(number)).commit.id == attempt_id:
+                        self.mark_committed(attempt_id)
 
-    def write(self, attempt_id: AttemptId, rule_state: Bytes | bytes) -> None:
+    async def run(self) -> None:
+        """Merges each committed delta. Never returns."""
+        while True:
+            merged_round = self._committed_round
+            with contextlib.suppress(OSError):  # `write_delta` tries again, and reports it.
+                async with self._lock:
+                    await self._merge_newest()
+            await self._committed.wait_until(lambda: self._committed_round != merged_round)  # noqa: B023
+
+    def check_parent(self, delta: StateDelta) -> None:
+        """Raises RefusedError, at which the leader sends the whole state, if `delta` does not apply here."""
+        if delta.parent_id not in (None, self.newest):
+            raise RefusedError("no-state", "this replica lacks the rule's state of the previous round")
+
+    async def write_delta(self, attempt_id: AttemptId, delta: StateDelta) -> None:
         """Stores the state after an attempt."""
-        write_checked(self._store.get_path(attempt_id.round, f"{attempt_id.attempt}.filter"), [rule_state])
-        self._stored.add(attempt_id)
+        async with self._lock:
+            await self._merge_newest()
+            self.check_parent(delta)
+            await self._write_file(attempt_id, _DELTA_SUFFIX, msgspec.msgpack.encode(delta))
 
-    def read(self, attempt_id: AttemptId) -> Bytes:
+    async def read_state(self, attempt_id: AttemptId) -> Bytes:
         """Returns a stored state. Raises IntegrityError, and no longer offers it, if it is missing or damaged."""
+        async with self._lock:
+            return await self._read_state(attempt_id)
+
+    async def add_committed(self, committed: AttemptId, rule_state: Bytes) -> None:
+        """Stores a peer's state of a committed round, unless one of a later round is here."""
+        async with self._lock:
+            if self.newest is None or self.newest.round < committed.round:
+                await self._write_file(committed, _STATE_SUFFIX, rule_state)
+                self.mark_committed(committed)
+                await self._merge_newest()
+
+    def mark_committed(self, committed: AttemptId) -> None:
+        """Makes the state of `committed` the newest, if it is here."""
+        if any(attempt_id == committed for attempt_id, _ in self._files):
+            self.newest = committed
+        self._committed_round = max(self._committed_round, committed.round)
+        self._committed.notify()
+
+    def _get_path(self, attempt_id: AttemptId, suffix: str) -> Path:
+        return self._store.get_path(attempt_id.round, f"{attempt_id.attempt}.{suffix}")
+
+    async def _write_file(self, attempt_id: AttemptId, suffix: str, content: Bytes | bytes) -> None:
+        await asyncio.to_thread(write_checked, self._get_path(attempt_id, suffix), [content])
+        self._files.add((attempt_id, suffix))
+
+    async def _read_state(self, attempt_id: AttemptId) -> Bytes:
+        def read_files() -> Bytes:
+            if (attempt_id, _STATE_SUFFIX) in self._files:
+                return read_checked(self._get_path(attempt_id, _STATE_SUFFIX))
+            content = read_checked(self._get_path(attempt_id, _DELTA_SUFFIX))
+            delta = msgspec.msgpack.decode(content.data, type=StateDelta)
+            if delta.parent_id is None:
+                return np.frombuffer(delta.exact, np.uint8)
+            return apply_delta(read_checked(self._get_path(delta.parent_id, _STATE_SUFFIX)), delta)
+
         try:
-            return read_checked(self._store.get_path(attempt_id.round, f"{attempt_id.attempt}.filter"))
+            return await asyncio.to_thread(read_files)
         except IntegrityError:
             if self.newest == attempt_id:
                 self.newest = None
             raise
 
-    def add_committed(self, committed: AttemptId, rule_state: Bytes) -> None:
-        """Stores a peer's state of a committed round, unless one of a later round is here."""
-        if self.newest is None or self.newest.round < committed.round:
-            self.write(committed, rule_state)
-            self.mark_committed(committed)
-
-    def mark_committed(self, committed: AttemptId) -> None:
-        """Removes the states that lost to `committed`, and the earlier one if that of `committed` is here."""
-        if committed in self._stored:
-            self.newest = committed
-        for attempt_id in list(self._stored):
-            if attempt_id.round <= committed.round and attempt_id != self.newest:
-                self._stored.discard(attempt_id)
+    async def _merge_newest(self) -> None:
+        """Stores the whole state of `newest`, and removes what it replaces and the attempts that lost."""
+        newest, committed_round = self.newest, self._committed_round
+        if newest is None:
+            return
+        if (newest, _STATE_SUFFIX) not in self._files:
+            try:
+                await self._write_file(newest, _STATE_SUFFIX, await self._read_state(newest))
+            except IntegrityError:
+                return
+        for file in [file for file in self._files if file[0].round <= committed_round]:
+            if file != (newest, _STATE_SUFFIX):
+                self._files.discard(file)
                 with contextlib.suppress(OSError):
-                    self._store.get_path(attempt_id.round, f"{attempt_id.attempt}.filter").unlink()
+                    await asyncio.to_thread(self._get_path(*file).unlink)

@@ -158,4 +158,4 @@ class Follower:
             return
         with contextlib.suppress(*TRANSIENT_ERRORS):  # A later round has replaced it, or the next pass tries again.
             rule_state = await self._state.peers.fetch(routes.FILTER.get_path(*newest, 0))
-            await self._state.change_chain(lambda: asyncio.to_thread(files.add_committed, newest, rule_state))
+            await self._state.change_chain(lambda: files.add_committed(newest, rule_state))

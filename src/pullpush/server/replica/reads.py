@@ -117,7 +117,7 @@ class ReplicaReads:
 
     async def _handle_filter(self, call: Call) -> Bytes:
         round_number, attempt, _ = call.parse_blob()
-        return await asyncio.to_thread(self._chain.filter_files.read, AttemptId(round_number, attempt))
+        return await self._chain.filter_files.read_state(AttemptId(round_number, attempt))
 
     async def _handle_timings(self, call: Call, _: None) -> list[RoundTimings]:
         self._check_history(call)

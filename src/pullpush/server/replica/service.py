@@ -96,6 +96,7 @@ class Replica(Service):
                 self._follower.run(),
                 self._copy_missing_rounds(),
                 self._scrub_disk(),
+                self._chain.filter_files.run(),
                 self._watch_directory(),
                 copy_timings,
                 watch_log_kind(self, self._log),
@@ -214,6 +215,8 @@ class Replica(Service):
         await self._require_ready(request.parent)
         if self._chain.head is None:
             await self._state.change_chain(lambda: self._state.advance_chain(request.parent))
+        if self._chain.head == request.parent:  # An early refusal saves fetching the aggregate twice.
+            self._chain.filter_files.check_parent(request.rule_state)
         payloads = await receive_aggregate(self.transport, self._chain, request)
 
         async def prepare() -> PrepareReply:

@@ -1,10 +1,12 @@
 """What a leader knows about past rounds and audits. The replicas store it in place of another rule's state."""
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -12,7 +14,7 @@ from pullpush.algorithm.audit.gaps import open_gap
 from pullpush.algorithm.audit.picks import list_retained_rounds
 from pullpush.algorithm.audit.spares import replace_worker
 from pullpush.algorithm.audit.state import AuditState, create_state, decode_state, encode_state
-from pullpush.algorithm.kernels import Bytes
+from pullpush.algorithm.kernels import Bytes, Floats
 from pullpush.algorithm.rules.audited import AuditedRule
 from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.roster import Roster
@@ -45,16 +47,42 @@ class _StoredHistory(Struct, frozen=True):
     state: msgspec.Raw
 
 
+_SUM_NAMES = ("averages", "baselines", "tensor_sums")
+"""The fields of `Histories` whose change in a round the leader may round."""
+
+
+def list_sums(payload: Bytes) -> list[Floats]:
+    """Like `AggregationRule.list_sums`, for the result of `AuditHistory.encode`."""
+    if not len(payload):
+        return []
+    fields = {"": payload.data}
+    for key in ("", "state", "histories"):  # A Raw is a view of the message, so nothing is copied.
+        fields = msgspec.msgpack.decode(fields[key], type=dict[str, msgspec.Raw])
+    arrays = (msgspec.msgpack.decode(fields[name], type=tuple[str, list[int], memoryview]) for name in _SUM_NAMES)
+    return [np.frombuffer(data, np.float32).reshape(shape[0], math.prod(shape[1:])) for _, shape, data in arrays]
+
+
 class AuditHistory(Struct, frozen=True):
     """Immutable, so that a thread can weigh a round from it. No worker may read it: it has unrevealed picks."""
 
     state: AuditState
     ledger: Ledger = Ledger()
 
-    def encode(self, generation: int, round_number: int) -> bytes:
+    def encode(self, generation: int, round_number: int) -> Bytes:
         """Returns the bytes to store with the commit of `round_number`."""
         state = msgspec.Raw(encode_state(self.state))
-        return msgspec.msgpack.encode(_StoredHistory(AuditedRule.version, generation, round_number, self.ledger, state))
+        stored = _StoredHistory(AuditedRule.version, generation, round_number, self.ledger, state)
+        msgspec.msgpack.Encoder().encode_into(stored, payload := bytearray())
+        return np.frombuffer(payload, np.uint8)
+
+    def adopt_sums(self, payload: Bytes) -> "AuditHistory":
+        """Returns the history with the sums of `payload`, its encoding, which have been rounded since."""
+        histories = self.state.histories
+        arrays = {
+            name: sums.reshape(getattr(histories, name).shape)
+            for name, sums in zip(_SUM_NAMES, list_sums(payload), strict=True)
+        }
+        return AuditHistory(replace(self.state, histories=replace(histories, **arrays)), self.ledger)
 
     def get_contribution(self, worker: int, round_number: int) -> AuditedContribution:
         """Returns a contribution that a pin or a running audit names."""

@@ -48,7 +48,7 @@ class AuditKeeper:
         self._on_change = on_change
         self._secret = read_audit_secret(term.config)
         tensor_count = int(run.slicing.layout.block_tensors[-1]) + 1
-        history = load_history(run.rule_state, run.generation, run.head.round, tensor_count)
+        history = load_history(run.rule_state.content, run.generation, run.head.round, tensor_count)
         self._stored_rounds = list_retained_rounds(history.state)
         self._dispatcher = AuditDispatcher(history, self._secret, time.monotonic())
         self._is_sealed = False
@@ -115,7 +115,6 @@ class AuditKeeper:
         return SealedAudits(
             history=self._dispatcher.history,
             round_number=run.head.round + 1,
-            generation=run.generation,
             settings=run.slicing.manifest.get_algorithm(config),
             secret=self._secret,
             contributions=dict(sorted(contributions.items())),

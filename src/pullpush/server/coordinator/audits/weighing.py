@@ -78,7 +78,6 @@ class AuditedWeights:
     """None in a calibration round."""
     correction_factor: float
     history: AuditHistory
-    stored_history: bytes
     events: tuple[AuditEvent, ...]
 
     @property
@@ -93,7 +92,6 @@ class SealedAudits:
 
     history: AuditHistory
     round_number: int
-    generation: int
     settings: ResolvedSettings
     secret: bytes
     contributions: Mapping[int, Contribution]
@@ -148,8 +146,7 @@ class SealedAudits:
         unreset_workers = frozenset(worker for worker in unreset_workers if not has_valid_state[worker])
         ledger = replace(self.history.ledger, verdict_counts=dict(verdict_counts), unreset_workers=unreset_workers)
         history = AuditHistory(state, ledger).add_contributions(added)
-        stored_history = history.encode(self.generation, self.round_number)
-        return AuditedWeights(result, correction_factor, history, stored_history, self.events)
+        return AuditedWeights(result, correction_factor, history, self.events)
 
     def _select_gain_factor(self, claimed: float, expected: float) -> float:
         """Returns the factor for the replay, which a false claim then fails."""

@@ -1,0 +1,128 @@
+"""The rule's state as a change from the previous round's. See journal/rule-state-delta.md.
+
+Most of a state is decayed sums of sketches. Their change is rounded to 4 bits a value, and the leader continues from
+the rounded sums, so the replicas reproduce its state bit for bit without running the rule. All else is sent as it is.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from pullpush.algorithm.kernels import Bytes, Floats, compile_block_function, compile_kernel
+from pullpush.protocol.messages import StateDelta, SumTable
+from pullpush.protocol.records import AttemptId
+
+_GROUP_SIZE = 32
+"""Values with one scale: the sketch of one tensor."""
+_GROUP_BYTES = 2 + _GROUP_SIZE // 2
+"""The scale as a bfloat16, and the codes. A negative scale means that the codes replace the parent's values."""
+_MAX_CODE = 7
+
+
+@compile_block_function
+def _decode_group(group: Bytes, parent: Floats, values: Floats) -> None:
+    scale = np.uint32((group[0] << 16) | (group[1] << 24)).view(np.float32)
+    is_replaced = group[1] >= 128
+    for j in range(_GROUP_SIZE // 2):
+        values[j] = scale * np.float32((group[2 + j] & 15) - _MAX_CODE)
+    for j in range(_GROUP_SIZE // 2):
+        values[_GROUP_SIZE // 2 + j] = scale * np.float32((group[2 + j] >> 4) - _MAX_CODE)
+    for j in range(0 if is_replaced else _GROUP_SIZE):
+        values[j] += parent[j]
+
+
+@compile_block_function
+def _encode_group(group: Bytes, parent: Floats, values: Floats, codes: Bytes) -> None:
+    """Replacing is for a sum that the rule has cleared, of which a rounded change would leave a tenth."""
+    max_value = max_change = np.int32(0)
+    for j in range(_GROUP_SIZE):  # Comparisons of the bits vectorize, and those of floats do not.
+        max_value = max(max_value, np.int32(np.float32(values[j]).view(np.int32) & 0x7FFFFFFF))
+        max_change = max(max_change, np.int32(np.float32(values[j] - parent[j]).view(np.int32) & 0x7FFFFFFF))
+    is_replaced = max_value < max_change
+    step = np.int32(min(max_value, max_change)).view(np.float32) / np.float32(_MAX_CODE)
+    bits = np.float32(step).view(np.uint32) >> 16 | is_replaced << 15
+    group[0], group[1] = bits & 255, bits >> 8
+    scale = np.uint32(bits << 16).view(np.float32)
+    inverse = np.float32(1) / scale if abs(scale) > 1e-30 else np.float32(0)
+    for j in range(0 if is_replaced else _GROUP_SIZE):
+        values[j] -= parent[j]
+    for j in range(_GROUP_SIZE):
+        codes[j] = np.int32(values[j] * inverse + np.float32(_MAX_CODE + 0.5))
+    for j in range(_GROUP_SIZE // 2):
+        group[2 + j] = codes[j] | codes[j + _GROUP_SIZE // 2] << 4
+
+
+@compile_kernel()
+def _advance_rows(parent: Bytes, state: Bytes, groups: Bytes, row_bytes: int, sum_bytes: int, is_new: bool) -> None:
+    """Sets the first `sum_bytes` of each row of `state` from `groups`. If `is_new`, it first encodes them there."""
+    codes = np.empty(_GROUP_SIZE, np.uint8)
+    position = 0
+    for start in range(0, len(state), row_bytes):
+        parent_row = parent[start : start + sum_bytes].view(np.float32)
+        row = state[start : start + sum_bytes].view(np.float32)
+        for first in range(0, len(row), _GROUP_SIZE):
+            group = groups[position : position + _GROUP_BYTES]
+            previous, values = parent_row[first : first + _GROUP_SIZE], row[first : first + _GROUP_SIZE]
+            if is_new:
+                _encode_group(group, previous, values, codes)
+            _decode_group(group, previous, values)
+            position += _GROUP_BYTES
+
+
+def _get_rows(state: Bytes, offset: int, table: SumTable) -> Bytes:
+    """Returns the bytes from the first sum to the end of the last."""
+    return state[offset : offset + (table.row_count - 1) * table.row_bytes + table.sum_bytes]
+
+
+def _advance_table(parent: Bytes, state: Bytes, table: SumTable, *, is_new: bool) -> None:
+    rows = _get_rows(parent, table.parent_offset, table), _get_rows(state, table.offset, table)
+    _advance_rows(*rows, np.frombuffer(table.groups, np.uint8), table.row_bytes, table.sum_bytes, is_new)
+
+
+def _iterate_exact_parts(state: Bytes, tables: list[SumTable]) -> Iterator[Bytes]:
+    """Yields views of all that is outside the sums."""
+    position = 0
+    for table in tables:
+        rows = _get_rows(state, table.offset, table)
+        yield state[position : table.offset]
+        yield rows[: -table.sum_bytes].reshape(-1, table.row_bytes)[:, table.sum_bytes :]
+        position = table.offset + len(rows)
+    yield state[position:]
+
+
+def create_delta(
+    parent_id: AttemptId | None, parent: Bytes, state: Bytes, list_sums: Callable[[Bytes], list[Floats]]
+) -> StateDelta:
+    """Rounds the sums of `state` in place, and returns what turns `parent`, the state of `parent_id`, into it.
+
+    `list_sums` returns views of a state. A sum with a new shape is not rounded.
+    """
+    tables = []
+    for previous, sums in zip(list_sums(parent), list_sums(state), strict=False):
+        if sums.size and (previous.shape, previous.strides) == (sums.shape, sums.strides):
+            table = SumTable(
+                offset=sums.ctypes.data - state.ctypes.data,
+                parent_offset=previous.ctypes.data - parent.ctypes.data,
+                row_count=len(sums),
+                row_bytes=sums.strides[0],
+                sum_bytes=sums[0].nbytes,
+                groups=bytearray(sums.size // _GROUP_SIZE * _GROUP_BYTES),
+            )
+            _advance_table(parent, state, table, is_new=True)
+            tables.append(table)
+    tables.sort(key=lambda table: table.offset)
+    exact = b"".join(part.ravel().data for part in _iterate_exact_parts(state, tables))
+    return StateDelta(exact, parent_id if tables else None, tables)
+
+
+def apply_delta(parent: Bytes, delta: StateDelta) -> Bytes:
+    """Returns the state as `create_delta` left it."""
+    exact = np.frombuffer(delta.exact, np.uint8)
+    state = np.empty(len(exact) + sum(table.row_count * table.sum_bytes for table in delta.tables), np.uint8)
+    for part in _iterate_exact_parts(state, delta.tables):
+        part[...], exact = exact[: part.size].reshape(part.shape), exact[part.size :]
+    for table in delta.tables:
+        _advance_table(parent, state, table, is_new=False)
+    return state
