@@ -63,6 +63,9 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     clip_gradients: bool | None = None
     """False leaves an outlying batch's gradient unclipped, which can cost a BatchNorm model 50 points. Set it only if
     the loop clips the gradient itself: see journal/batch-norm-outliers.md."""
+    relay: bool | None = None
+    """Whether groups of workers share each download. None decides by the bytes saved: see journal/download-relay.md."""
+    relay_port: Port | None = None
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"

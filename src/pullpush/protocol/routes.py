@@ -24,6 +24,7 @@ from pullpush.protocol.messages import (
     RunStatus,
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
+from pullpush.protocol.relay import RelayMember, RelayRequest
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, ServerFindings, WorkerTraffic
@@ -112,6 +113,8 @@ EXCHANGE = Route("exchange", _AGGREGATOR)
 RESIDUAL = Route("residual", _AGGREGATOR)
 CONTRIBUTE = Route("contribute", _WORKER)
 CANDIDATE = Route("candidate", ("worker", "replica"))
+RELAY_GROUP = MessageRoute[RelayRequest, list[RelayMember]]("relay-group", _WORKER)
+PIECES = Route("pieces", _WORKER)
 CACHED_AGGREGATE = Route("aggregate", _WORKER)
 CACHED_SNAPSHOT = Route("snapshot", _WORKER)
 STORE_CORRECTION = Route("store-correction", _WORKER)

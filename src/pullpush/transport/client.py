@@ -134,12 +134,17 @@ class Transport:
             await self.call(server, routes.SERVERS, own_list, idle_seconds=WEBSOCKET_PING_SECONDS)
         )
 
+    def get_server(self, name: str) -> ServerSpec:
+        """Returns a server's newest entry. Raises UnavailableError if this process knows none."""
+        if (spec := self.config.servers.get(name) or self.get_replicas().get(name)) is None:
+            raise UnavailableError(f"{name} is not in {self.config.path}")
+        return spec
+
     def _get_address(self, server: str, path: str) -> dict[str, Any]:
         if address := self.auditor_addresses.get(server):
             url = URL.build(scheme="https", host=address[0], port=address[1], path=path)
             return {"url": url, "server_hostname": server}
-        if (spec := self.config.servers.get(server) or self.get_replicas().get(server)) is None:
-            raise UnavailableError(f"{server} is not in {self.config.path}")
+        spec = self.get_server(server)
         url = URL.build(scheme="https", host=spec.host, port=spec.port, path=path)
         return {"url": url, "server_hostname": Identity(spec.role, spec.name).dns_name}
 

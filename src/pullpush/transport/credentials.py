@@ -9,6 +9,7 @@ import secrets
 import ssl
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from pullpush.config import Config, get_worker_name
 from pullpush.errors import ConfigError
@@ -39,6 +40,15 @@ class Identity:
     is_host: bool = False
     index: int | None = field(default=None, compare=False)
     """The worker index that a host's requests name."""
+
+    @classmethod
+    def from_certificate(cls, certificate: Any) -> "Identity":
+        """Returns the identity of a verified result of `getpeercert`."""
+        role, name = certificate["subject"][0][0][1].split(":")
+        if role == "worker":
+            for _, uri in certificate.get("subjectAltName", ()):
+                return cls(role, uri.removeprefix(HOST_URI_PREFIX), is_host=True)
+        return cls(role, name)
 
     @property
     def file_name(self) -> str:

@@ -6,13 +6,12 @@ import logging
 import ssl
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Any
 
 from aiohttp import web
 
 from pullpush.concurrency import start_task
 from pullpush.transport.budget import Budget, Budgets, Resource, current_budget
-from pullpush.transport.credentials import HOST_URI_PREFIX, Identity
+from pullpush.transport.credentials import Identity
 from pullpush.transport.handshakes import HandshakeQueue
 from pullpush.transport.tls import TlsConnection
 
@@ -137,11 +136,8 @@ class PeerConnection(TlsConnection):
             self._charge_budget("frames", 0)
 
     def _start_application(self) -> None:
-        certificate: Any = self._tls.getpeercert()
-        self.peer = Identity(*certificate["subject"][0][0][1].split(":"))
+        self.peer = Identity.from_certificate(self._tls.getpeercert())
         if self.peer.role == "worker":
-            for _, uri in certificate.get("subjectAltName", ()):
-                self.peer = Identity("worker", uri.removeprefix(HOST_URI_PREFIX), is_host=True)
             self._admit_worker(self._accounts.update_budget(self.peer))
         self._socket.set_write_buffer_limits(_WORKER_WRITE_BUFFER_SIZE if self.budget else _SERVER_WRITE_BUFFER_SIZE)
         self._context.run(super()._start_application)

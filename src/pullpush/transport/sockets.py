@@ -45,9 +45,13 @@ def is_listening(server: ServerSpec) -> bool:
     return False
 
 
-def create_client_socket(address: tuple[Any, ...]) -> socket.socket:
-    """Returns an unconnected socket for `address`, an entry of `getaddrinfo`."""
-    connection = socket.socket(*address[:3])
+def prepare_connection(connection: socket.socket) -> socket.socket:
+    """Returns a worker's socket, which now detects a dead peer and which a forked child does not keep open."""
     enable_dead_peer_detection(connection)
     _open_sockets.add(connection)
     return connection
+
+
+def create_client_socket(address: tuple[Any, ...]) -> socket.socket:
+    """Returns an unconnected socket for `address`, an entry of `getaddrinfo`."""
+    return prepare_connection(socket.socket(*address[:3]))

@@ -15,11 +15,12 @@ from pullpush.protocol.records import AttemptId, Commit
 from pullpush.protocol.routes import Route
 from pullpush.storage.model_state import Slicing
 from pullpush.worker.connection import Connection
-from pullpush.worker.transfers import TransferSlots, order_slices
+from pullpush.worker.relay.download import RelayedDownload
+from pullpush.worker.relay.group import RelayGroup, is_relay_useful
+from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS, TransferSlots, order_slices
 
 MAX_CATCH_UP_COUNT = 16
 """Committed blobs may have to come from a replica first, so more of those reads overlap."""
-DOWNLOAD_IDLE_SECONDS = 30.0
 
 
 class Downloader:
@@ -36,6 +37,10 @@ class Downloader:
         self._prefetch_round: int | None = None
         self._prefetch_attempt = ""
         self._prefetch_tasks: dict[int, asyncio.Task[Bytes]] = {}
+        self._relay_group: RelayGroup | None = None
+        if is_relay_useful(connection.transport.config, connection.index, sum(map(len, self._prefetch_outputs))):
+            self._relay_group = RelayGroup(connection, slicing, self._prefetch_outputs)
+        self._relay_start: asyncio.Task[RelayedDownload | None] | None = None
         connection.announcement_callbacks.append(self._start_prefetch)
 
     async def enable_prefetch(self, round_number: int) -> None:
@@ -100,13 +105,23 @@ class Downloader:
         self.sealed_at = time.monotonic()
         self._prefetch_attempt = announcement.attempt
         attempt_id = AttemptId(announcement.head.round + 1, announcement.attempt)
+        if self._relay_group:
+            if self._relay_start:
+                self._relay_start.cancel()
+            self._relay_group.cancel_download()
+            aggregator = placement.get_upload_target(connection.site, 0)
+            self._relay_start = start_task(self._relay_group.start_download(aggregator, attempt_id))
         self._prefetch_tasks = {
-            index: start_task(self._prefetch_slice(placement.sites[connection.site][index], attempt_id, index))
+            index: start_task(self._prefetch_slice(placement.sites[connection.site], attempt_id, index))
             for index in order_slices(self._slicing, connection.index)
         }
 
-    async def _prefetch_slice(self, name: str, attempt_id: AttemptId, index: int) -> Bytes:
-        output = self._prefetch_outputs[index]
+    async def _prefetch_slice(self, aggregators: list[str], attempt_id: AttemptId, index: int) -> Bytes:
+        name, output = aggregators[index], self._prefetch_outputs[index]
+        relay_start = self._relay_start if index in self._slicing.parameter_indices else None
+        if relay_start and (download := await asyncio.shield(relay_start)):
+            await download.fetch_slice(self._connection.transport, aggregators, index)
+            return output
         path = routes.CANDIDATE.get_path(*attempt_id, index)
         async with self._prefetch_slots.hold(name):
             views = self._slicing.order_by_segment(index, output)

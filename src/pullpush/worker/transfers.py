@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 
 from pullpush.storage.model_state import Slicing
 
+DOWNLOAD_IDLE_SECONDS = 30.0
 MAX_TRANSFER_COUNT = 2
 """In each direction. Few flows keep queues short, and applying one slice overlaps downloading the next."""
 

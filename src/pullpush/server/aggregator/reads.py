@@ -14,8 +14,6 @@ from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.transport.service import Call, Service
 from pullpush.transport.streams import Stream
 
-SERVER_COPY_BYTES_PER_SECOND = 125e6
-"""A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
 MAX_REPLICA_READS_PER_WORKER = 2
 
 
@@ -39,6 +37,7 @@ class AggregatorReads:
         self.cache = BlobCache(service.transport, service.spec.site)
         self._read_slots = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(MAX_REPLICA_READS_PER_WORKER))
         service.add_route(routes.CANDIDATE, self._handle_candidate)
+        service.add_route(routes.PIECES, self._handle_pieces)
         service.add_route(routes.CACHED_AGGREGATE, self._handle_committed_blob)
         service.add_route(routes.CACHED_SNAPSHOT, self._handle_committed_blob)
 
@@ -52,9 +51,18 @@ class AggregatorReads:
         is_delayed = call.peer.role == "worker" and not job.is_complete
         aggregate = await job.open_aggregate()
         if is_delayed:
-            # The servers get it first, so that their processing overlaps the workers' downloads.
-            await asyncio.sleep(job.server_count * len(aggregate) / SERVER_COPY_BYTES_PER_SECOND)
+            await job.wait_for_servers()
         return await _send_from_job(call, job, aggregate) if call.peer.role == "worker" else aggregate
+
+    async def _handle_pieces(self, call: Call) -> web.StreamResponse:
+        """Serves a part of a candidate to a member of a relay group, with the hashes of all parts."""
+        self._service.get_worker_index(call, self._state.revoked)
+        job = await self._state.wait_for_job(JobKey(*call.parse_blob()))
+        if call.request.content_length != job.segment_count:
+            raise RefusedError("malformed", f"the body must have a byte for each of {job.segment_count} segments")
+        pieces = await job.open_pieces(await call.read_body())
+        await job.wait_for_servers()  # Also for a complete job, so that the members of a group start together.
+        return await _send_from_job(call, job, pieces)
 
     async def _handle_committed_blob(self, call: Call) -> Stream | web.StreamResponse:
         worker = self._service.get_worker_index(call, self._state.revoked)

@@ -27,6 +27,7 @@ from pullpush.server.aggregator.correction_store import CorrectionStore
 from pullpush.server.aggregator.leader_link import LeaderLink
 from pullpush.server.aggregator.reads import AggregatorReads
 from pullpush.server.aggregator.reduction import create_reduction
+from pullpush.server.aggregator.relay_groups import RelayGroups
 from pullpush.server.aggregator.slice_job import SliceJob
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.server.aggregator.uploads import Uploads
@@ -57,6 +58,7 @@ class Aggregator(Service):
         self._algorithm: ResolvedSettings
         self._admission = Admission(self, self._state)
         self._reads = AggregatorReads(self, self._state)
+        self._relay_groups = RelayGroups(self, self._state)
         self._corrections = CorrectionStore(self, self._state)
         self._link_meter = LinkMeter(self, lambda: self._state.uploads.round if self._state.uploads else 0)
         self.add_route(routes.LINK, self._handle_link)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
@@ -13,9 +14,13 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import TRANSIENT_ERRORS, Signal, gather_all, start_task
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
+from pullpush.protocol.relay import DIGEST_SIZE, compute_digest
 from pullpush.server.aggregator.reduction import Reduction
 from pullpush.transport.client import Transport
 from pullpush.transport.streams import Stream, read_pieces
+
+SERVER_COPY_BYTES_PER_SECOND = 125e6
+"""A worker's download of a new aggregate is delayed by the time that the servers' copies would take at this rate."""
 
 _sum_executor = ThreadPoolExecutor(2)  # Apart from the default one, so that combining never queues behind summing.
 
@@ -38,6 +43,9 @@ class SliceJob:
         """On the owner of a slice of the parameters: how long each source's site sum took to arrive."""
         self._started_at = time.monotonic()
         self._segments: list[Bytes] = []
+        self._digests: list[bytes] = []
+        """Of the segments that a relay group has asked for so far."""
+        self._first_segment_at = 0.0
         self._site_segments = defaultdict[tuple[str, int], asyncio.Future[Bytes]](asyncio.Future)
         self.cancelled = asyncio.Event()
         self._changed = Signal()
@@ -48,6 +56,16 @@ class SliceJob:
     def is_complete(self) -> bool:
         """Whether the whole aggregate is here."""
         return len(self._segments) == len(self._reduction.segment_sizes)
+
+    @property
+    def segment_count(self) -> int:
+        """The number of segments in the whole aggregate."""
+        return len(self._reduction.segment_sizes)
+
+    async def wait_for_servers(self) -> None:
+        """Delays a worker's download, so that the servers' processing of their copies overlaps it."""
+        seconds = self.server_count * sum(self._reduction.segment_sizes) / SERVER_COPY_BYTES_PER_SECOND
+        await asyncio.sleep(self._first_segment_at + seconds - time.monotonic())
 
     def cancel(self) -> None:
         """Stops the work. Readers of an incomplete aggregate get UnavailableError."""
@@ -68,6 +86,26 @@ class SliceJob:
 
         await self._get_segment(0)
         return Stream(sum(self._reduction.segment_sizes), iterate_segments())
+
+    async def open_pieces(self, selection: Bytes) -> Stream:
+        """Returns each segment's hash, followed by the segment if its byte in `selection` is not zero."""
+
+        async def iterate_pieces() -> AsyncIterator[Bytes]:
+            digests = b""  # Those of skipped segments wait for the next piece, which saves a write for each.
+            for index, is_selected in enumerate(selection):
+                segment = await self._get_segment(index)
+                if index == len(self._digests):
+                    self._digests.append(compute_digest(segment.data))
+                digests += self._digests[index]
+                if is_selected:
+                    yield np.frombuffer(digests, np.uint8)
+                    yield segment
+                    digests = b""
+            yield np.frombuffer(digests, np.uint8)
+
+        await self._get_segment(0)
+        sizes = itertools.compress(self._reduction.segment_sizes, selection)
+        return Stream(sum(sizes) + DIGEST_SIZE * len(selection), iterate_pieces())
 
     def open_stored_aggregate(self) -> Stream:
         """Returns the complete aggregate in the order in which replicas store it."""
@@ -102,6 +140,7 @@ class SliceJob:
 
     async def _append_segments(self, segments: AsyncIterable[Bytes]) -> None:
         async for segment in segments:
+            self._first_segment_at = self._first_segment_at or time.monotonic()
             self._segments.append(segment)
             self._changed.notify()
 

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from pullpush.protocol.correction_copy import COPY_INTERVAL, get_copy_size
+from pullpush.protocol.relay import MAX_GROUP_SIZE
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.budget import BASE_LIMITS, REQUEST_OVERHEAD_BYTES, Limit, Resource
 
@@ -31,9 +32,11 @@ def compute_aggregator_limits(slicing: Slicing, upload_bits: int) -> Mapping[Res
         )
 
     # In a round, each slice is uploaded, prefetched, downloaded again if that failed, and at times part of a snapshot.
+    # With relays, a prefetch takes up to MAX_GROUP_SIZE requests, and one more asks for the group.
+    request_count = (2 + MAX_GROUP_SIZE + 1 / interval) * slice_count + 1
     return {
         **BASE_LIMITS,
-        "requests": extend_limit("requests", (interval + 2) * slice_count, (3 + 1 / interval) * slice_count),
+        "requests": extend_limit("requests", (interval + 2) * slice_count, request_count),
         "failed requests": extend_limit("failed requests", 2 * slice_count, 2 * slice_count),
         "received bytes": extend_limit(
             "received bytes", 4 * upload_size + copy_size, 2 * (upload_size + copy_size / COPY_INTERVAL)
