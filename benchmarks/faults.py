@@ -19,7 +19,7 @@ from pathlib import Path
 
 import typer
 
-from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS, can_combine
+from harness.faults.catalog import ADDED_WORKERS, HOSTILE_PREFIX, KINDS, RELAY_PREFIX, can_combine
 from harness.faults.checker import find_violations
 from harness.faults.cluster import UNEQUAL_SHARD_SIZES, FaultCluster, StallError, set_benchmark_environment
 from harness.faults.cluster_processes import SITES
@@ -46,11 +46,12 @@ def _choose_group(generator, first_name, names):
     return [first_name, *generator.sample(group[1:], 3)]
 
 
-def plan_faults(seed, pattern, overlap_probability, fault_count, rule):
+def plan_faults(seed, pattern, overlap_probability, fault_count, rule, has_relay=False):
     """Returns groups of kinds. Consecutive seeds continue one cycle through all kinds, so that each gets its share."""
     generator = random.Random(seed)
     hostile_names = [] if pattern else [name for name in KINDS if name.startswith(HOSTILE_PREFIX)]
     names = [name for name in KINDS if re.search(pattern, name) and name not in hostile_names]
+    names = [name for name in names if has_relay or not name.startswith(RELAY_PREFIX)]
     if rule in COORDINATE_WISE_RULES:  # They filter no worker, so the quorum holds.
         names = [name for name in names if name != "scaled updates at the quorum"]
     random.Random(0).shuffle(names)
@@ -137,19 +138,21 @@ def main(
     unequal_shards: bool = typer.Option(False, help="Shard sizes from 1 to 40, so that the shard cap applies."),
     rule: str = "spectral",
     download_bits: int = typer.Option(8, help="8 or 3. At 3, the weights in an aggregate are not checked."),
+    relay: bool = typer.Option(False, help="Workers share their downloads, and some are hostile relays."),
     default_settings: bool = typer.Option(False, help="The default outer step and drift gain, not a large run's."),
     local_steps: int = typer.Option(10, help="The default settings have an outer momentum from 21 on."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
     if seed is not None:
-        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed, rule)
+        plan = plan_faults(seed, kind, overlap_probability, faults_per_seed, rule, relay)
         directory = output_directory.absolute() / f"seed-{seed}"
         options = {"replica_count": replica_count, "aggregator_count": aggregator_count, "rule": rule}
         options |= {
             "use_default_settings": default_settings,
             "local_steps": local_steps,
             "download_bits": download_bits,
+            "relay": relay or None,
         }
         sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()
         return run_seed(directory, seed, plan, parameter_count=parameter_count, shard_sizes=sizes, **options)

@@ -17,6 +17,7 @@ from harness.faults import (
     cluster_files,
     interventions,
     lost_state,
+    relay_faults,
     server_changes,
     slow_hosts,
     submissions,
@@ -47,6 +48,7 @@ class FaultKind:
 
 KINDS: dict[str, FaultKind] = {}
 HOSTILE_PREFIX = "hostile workers: "
+RELAY_PREFIX = "hostile relays: "
 MEMBERSHIP_PREFIX = "membership: "
 ADDED_WORKERS = f"{MEMBERSHIP_PREFIX}added workers"
 SCALED_UPDATE_FACTOR = -1000.0
@@ -514,3 +516,5 @@ _register_kind("interrupted archive", archives.interrupt_archive, resource="arch
 _register_kind("damaged archive", archives.damage_archive, resource="archive")
 for _behavior in BEHAVIORS:
     _register_kind(HOSTILE_PREFIX + _behavior, _replace_by_hostile_workers, _behavior, can_overlap=False)
+for _behavior in relay_faults.BEHAVIORS:
+    _register_kind(RELAY_PREFIX + _behavior, relay_faults.corrupt_relays, _behavior, can_overlap=False)

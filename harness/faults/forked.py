@@ -14,6 +14,7 @@ from pathlib import Path
 from harness.faults import workload
 from harness.faults.instruments import Control, install_instruments
 from harness.faults.link_faults import LinkControl, install_link_faults
+from harness.faults.relay_faults import RelayControl, install_relay_faults
 from pullpush.config import Config
 from pullpush.server.process import run_server
 from pullpush.server.replica.volatile_state import DESCRIPTOR_VARIABLE
@@ -42,12 +43,13 @@ class Launch:
 
 
 class ForkedProcess:
-    """The interface of ManagedProcess, plus `control` and `link`."""
+    """The interface of ManagedProcess, plus `control`, `link` and `relay`."""
 
     def __init__(self, launch):
         self.launch = launch
         self.control = _CONTEXT.RawValue(Control)
         self.link = _CONTEXT.RawValue(LinkControl)
+        self.relay = _CONTEXT.RawValue(RelayControl)
         self._process = None
         descriptor = os.memfd_create(launch.name)
         weakref.finalize(self, os.close, descriptor)
@@ -67,7 +69,7 @@ class ForkedProcess:
     def start(self):
         self.kill()
         _CONTEXT.set_forkserver_preload([__name__, "harness.faults.defects"])
-        arguments = self.launch, self.control, self.link, self._memory_file_path
+        arguments = self.launch, self.control, self.link, self.relay, self._memory_file_path
         self._process = _CONTEXT.Process(target=_run_process, args=arguments, daemon=True)
         self._process.start()
 
@@ -91,7 +93,7 @@ def _exit_with_parent():
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _run_process(launch, control, link, memory_file_path):
+def _run_process(launch, control, link, relay, memory_file_path):
     # When the launching shell exits, the kernel sends SIGHUP and SIGCONT to the stopped members of its job's group.
     os.setpgid(0, 0)
     if launch.namespace_path:
@@ -109,6 +111,7 @@ def _run_process(launch, control, link, memory_file_path):
         os.dup2(log.fileno(), 2)
     install_instruments(role, control)
     install_link_faults(link)
+    install_relay_faults(relay)
     for apply_defect in launch.defects:
         apply_defect(launch.name)
     history_directory = config.resolve_path("history")
