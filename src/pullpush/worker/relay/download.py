@@ -73,9 +73,9 @@ class RelayedDownload:
         """Returns once the output has all of slice `index`. Call it for every slice, with the aggregator of each."""
         numbers, aggregator = self._layout.slice_ranges[index], aggregators[index]
 
-        async def wait_for_peers() -> object:
+        async def wait_for_peers() -> bool:
             await self.changed.wait_until(lambda: not self._fetching_slices)
-            return await asyncio.sleep(PEER_TIMEOUT_SECONDS, None)
+            return await asyncio.sleep(PEER_TIMEOUT_SECONDS, False)
 
         try:
             # All members take an aggregator's slices one by one, in the order in which it sums them.
