@@ -50,6 +50,8 @@ class Scenario:
     """If positive, workers and classes are split into this many groups, as when a data set is sorted by class."""
     exclusive_holder_count: int = 0
     """If positive, this many workers alone hold the last EXCLUSIVE_CLASS_COUNT classes. The other workers are IID."""
+    is_shuffled: bool = False
+    """Whether each worker gets a uniformly random, equal share of all samples, as after `pullpush shuffle`."""
     architecture: str = ""
     """A key of ARCHITECTURES, to replace the task's model."""
     seed: int = 0
@@ -166,9 +168,18 @@ def _create_builtin_problem(scenario: Scenario) -> Problem:
     return Problem(module, shards, task.sites, held_out, held_out_sites, priors, *rates, task.batch_size)
 
 
+def _shuffle_shards(problem: Problem, seed: int) -> Problem:
+    inputs, labels = (np.concatenate(arrays) for arrays in zip(*problem.shards, strict=True))
+    shares = np.array_split(np.random.default_rng([seed, 5]).permutation(len(labels)), len(problem.shards))
+    shards = [(inputs[indices], labels[indices]) for indices in shares]
+    return replace(problem, shards=shards, reference_priors=[np.bincount(labels) / len(labels)] * len(shards))
+
+
 def create_problem(scenario: Scenario) -> Problem:
     """Generates or reads the scenario's data."""
     problem = (_create_fashion_problem if scenario.task == "fashion-mnist" else _create_builtin_problem)(scenario)
+    if scenario.is_shuffled:
+        problem = _shuffle_shards(problem, scenario.seed)
     overrides = {name: getattr(scenario, name) for name in ("learning_rate", "weight_decay")}
     return replace(problem, **{name: value for name, value in overrides.items() if value is not None})
 

@@ -3,7 +3,7 @@
 import gc
 import importlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import torch
 from msgspec import Struct
@@ -64,6 +64,11 @@ def _take_step(
     return loss
 
 
+def _get_input_shape(inputs: Tensor) -> Sequence[int] | None:
+    """Returns None under torch 2.5, which cannot run the preconditioner."""
+    return inputs.shape[1:] if torch.__version__ >= "2.6" else None
+
+
 def prepare_for_fork(task: Task) -> None:
     """Loads everything that training loads lazily, so that forked workers share it instead of each loading it."""
     for name in ("numpy.ma", "encodings.idna"):  # Numba's first call and the first TLS connection import these
@@ -97,6 +102,7 @@ def train_worker(config: Config, task: Task, scenario: Scenario, index: int, on_
         optimizer,
         config.path,
         scheduler=lambda completed_rounds: task.get_learning_rate_factor(completed_rounds / config.run.rounds),
+        input_shape=_get_input_shape(inputs),
         index=index,
         on_round_end=attacker.end_round if attacker else None,
     ) as worker:
