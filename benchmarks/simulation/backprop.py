@@ -106,7 +106,14 @@ def _run_forward(layers, patches, workspaces, parameters, normalization, batch_s
 
 
 @compile_function
-def _run_backward(layers, patches, workspaces, parameters, gradient, batch_size):
+def _precondition_rows(rows, row_count, fan_in, basis, workspace):
+    multiply(workspace[_SCRATCH], rows, basis[0], row_count, fan_in, RANK, False)
+    multiply(workspace[_COLUMNS], workspace[_SCRATCH], basis[1], row_count, RANK, fan_in, False)
+    copy_row(rows, workspace[_COLUMNS], row_count * fan_in, True)
+
+
+@compile_function
+def _run_backward(layers, patches, workspaces, bases, parameters, gradient, batch_size):
     for index in range(len(layers) - 1, -1, -1):
         layer = layers[index]
         workspace = workspaces[index]
@@ -125,7 +132,14 @@ def _run_backward(layers, patches, workspaces, parameters, gradient, batch_size)
             if layer.gain >= 0:
                 _backpropagate_normalization(layer, parameters, gradient, channel, row, workspace)
         transpose(scratch, workspace[_COLUMNS if layer.patches >= 0 else INPUT], layer.fan_in, width)
+        # The preconditioner is linear, so it applies to the inputs or to the gradient, whichever has fewer rows.
+        if len(bases) and width < layer.channel_count:
+            _precondition_rows(scratch, width, layer.fan_in, bases[index], workspaces[-1])
         multiply(gradient[layer.weight :], errors, scratch, layer.channel_count, width, layer.fan_in, False)
+        if len(bases) and width >= layer.channel_count:
+            _precondition_rows(
+                gradient[layer.weight :], layer.channel_count, layer.fan_in, bases[index], workspaces[-1]
+            )
         if index == 0:
             return
         source_errors = workspaces[layer.source, _GRADIENT]
@@ -185,18 +199,6 @@ def _differentiate_loss(workspace, labels, samples, logit_offsets, margin):
 
 
 @compile_function
-def _precondition_gradient(layers, bases, workspace, gradient):
-    for index in range(len(bases)):
-        layer = layers[index]
-        rows = gradient[layer.weight :]
-        multiply(workspace[_SCRATCH], rows, bases[index, 0], layer.channel_count, layer.fan_in, RANK, False)
-        multiply(
-            workspace[_COLUMNS], workspace[_SCRATCH], bases[index, 1], layer.channel_count, RANK, layer.fan_in, False
-        )
-        copy_row(rows, workspace[_COLUMNS], layer.channel_count * layer.fan_in, True)
-
-
-@compile_function
 def _step_sgd(parameters, gradient, share, correction, rate, decay, velocities):
     for j in range(len(parameters)):
         velocity = np.float32(0.9) * velocities[j] + share * gradient[j] + decay * parameters[j]
@@ -242,10 +244,9 @@ def train(network, inputs, labels, samples, adjustment, parameters, normalizatio
             transpose(workspaces[0, INPUT], workspaces[0, _SCRATCH], batch_size, input_size)
             _run_forward(layers, patches, workspaces, parameters, normalization, batch_size)
             _differentiate_loss(workspaces[-1], labels, samples[step, batch], *adjustment)
-            _run_backward(layers, patches, workspaces, parameters, gradients[min(batch, 1)], batch_size)
+            _run_backward(layers, patches, workspaces, bases, parameters, gradients[min(batch, 1)], batch_size)
             if batch:
                 copy_row(gradient, gradients[1], len(gradient), True)
-        _precondition_gradient(layers, bases, workspaces[-1], gradient)
         if len(moments) == 1:
             _step_sgd(parameters, gradient, share, correction, rate, decay, moments[0])
         else:

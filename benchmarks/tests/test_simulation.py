@@ -28,6 +28,9 @@ from pullpush.worker.torch.loss import AdjustedLoss
 from pullpush.worker.torch.second_moment import average_second_moments, select_averaged_parameters
 
 FLOAT32 = {"upload_bits": 32, "download_bits": 32}
+NEEDS_PRECONDITIONER = pytest.mark.skipif(
+    torch.__version__ < "2.6", reason="input_shape needs torch.compiler.set_stance"
+)
 
 
 @pytest.mark.parametrize(
@@ -111,9 +114,8 @@ def test_kernels_match_pytorch(tmp_path, monkeypatch, name, second_moment, is_fl
     [
         ("mlp", {}, None, 0.05),
         ("cnn", FLOAT32, None, 0.01),
-        pytest.param(
-            "cnn", FLOAT32, (3, 8, 8), 0.01, marks=pytest.mark.skipif(torch.__version__ < "2.6", reason="set_stance")
-        ),
+        pytest.param("mlp", FLOAT32, (32,), 0.01, marks=NEEDS_PRECONDITIONER),
+        pytest.param("cnn", FLOAT32, (3, 8, 8), 0.01, marks=NEEDS_PRECONDITIONER),
     ],
 )
 def test_simulation_agrees_with_a_cluster_of_processes(tmp_path, name, bits, input_shape, tolerance):
