@@ -41,6 +41,29 @@ def test_shifted_update_is_convicted(tmp_path):
     assert {event.verdict for event in run.events if event.worker != 1} == {"passed"}
 
 
+def train_with_private_counter(index):
+    """From round 6, the loss depends on the steps of this process, which the self-test's four rounds cannot show."""
+    model = audited_script.create_model()
+    optimizer = torch.optim.SGD(model.parameters(), 0.03, momentum=0.9)
+    worker = Worker(model, optimizer)
+    for step_count, (images, labels) in enumerate(worker.iterate(audited_script.create_loader("sgd", index))):
+        optimizer.zero_grad()
+        smoothing = 0.1 * (worker.round.number >= 6 and step_count > 20)
+        torch.nn.functional.cross_entropy(model(images), labels, label_smoothing=smoothing).backward()
+        optimizer.step()
+
+
+def test_script_that_stops_replaying_in_a_later_round_pauses_the_run_and_convicts_nobody(tmp_path):
+    with start_audited_run(tmp_path, "sgd", worker_count=3, quorum=2) as run:
+        run.start_process("auditor-0", partial(run_auditor, run.config, "auditor-0", train_with_private_counter))
+        for index in range(3):
+            run.start_process(f"worker-{index}", partial(train_with_private_counter, index))
+        run.wait_until(lambda: run.read_log("auditor-0").count("mismatch") >= 6 or run.count_verdicts()["convicted"])
+        status = run.client.get_status()
+    assert (status.state, status.audits.convicted_workers) == ("paused", [])
+    assert "probably does not replay exactly" in status.reason
+
+
 def test_command_is_replayed_with_its_loader_workers(tmp_path):
     with start_audited_run(tmp_path, [sys.executable, audited_script.__file__, "loader-workers"]) as run:
         check_honest_run(run, 10)

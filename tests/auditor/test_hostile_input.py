@@ -32,6 +32,7 @@ from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
 from pullpush.worker.state import CarriedState
 from pullpush.worker.torch.local_round import LocalRound
+from pullpush.worker.torch.nested_state import unflatten_state
 from pullpush.worker.torch.recording_driver import RecordingDriver
 from pullpush.worker.torch.replay_driver import ReplayDriver
 
@@ -153,6 +154,14 @@ def test_unusable_answer_is_a_missing_state(recorded, monkeypatch, changes, caus
     assert report.outcome == "missing_state" and cause in report.detail
 
 
+def repeat_first_tensor(array):
+    """Returns a structure in which an unused entry of the optimizer's state refers to one array 1,000 times."""
+    structure = json.loads(array.tobytes())
+    references = ["list", *[["tensor", "0", "uint8", [-1], [0], "cpu"]] * 1000]
+    structure[1][1][2] = ["dict", ["list", ["tuple", "unused", references]]]
+    return np.frombuffer(json.dumps(structure).encode(), np.uint8)
+
+
 @pytest.mark.parametrize(
     ("name", "forge", "cause"),
     [
@@ -163,7 +172,8 @@ def test_unusable_answer_is_a_missing_state(recorded, monkeypatch, changes, caus
         ("consensus__squared_deviation", lambda array: np.array(-1.0), "math domain"),
         ("consensus__correction", lambda array: array[:-1], "'consensus' does not fit"),
         ("optimizer__structure", lambda array: np.frombuffer(b"[" * 5000, np.uint8), "'optimizer' does not fit"),
-        ("data__offset", lambda array: np.array(-5), "twice with the worker's state"),
+        ("data__offset", lambda array: np.array(-5), "with the worker's state"),
+        ("optimizer__structure", repeat_first_tensor, "'optimizer' does not fit"),
     ],
 )
 def test_forged_state_beyond_its_bounds_is_a_missing_state(recorded, name, forge, cause):
@@ -211,14 +221,26 @@ def test_state_cannot_set_an_option_of_the_optimizer(recorded):
     assert report.outcome == "missing_state" and "maximize" in report.detail
 
 
-def test_replay_that_a_state_makes_endless_is_a_missing_state(recorded, monkeypatch):
+def test_structure_of_a_state_is_limited_in_size():
+    with pytest.raises(ValueError, match="the structure has 33554433 bytes"):
+        unflatten_state({"structure": np.frombuffer(b"0".ljust(2**25 + 1), np.uint8)})
+
+
+def test_digest_of_a_mismatch_does_not_depend_on_the_workers_next_contribution(recorded):
+    next_contributions = {"next_state_hash": None, "next_round": None}, {"next_round": 4}, {"next_round": 6}
+    (digest,) = {recorded.audit(slice_hashes=("0", "0"), **changes).digest for changes in next_contributions}
+    assert digest != recorded.audit(slice_hashes=("0", "0"), gain_factor=2.0).digest
+
+
+def test_replay_that_a_state_makes_endless_is_a_missing_state_after_one_timeout(recorded, monkeypatch, tmp_path):
     def hang_with_state(index):
-        CarriedState.from_file = lambda path: os.read(os.pipe()[0], 1)
+        CarriedState.from_file = lambda path: ((tmp_path / str(os.getpid())).touch(), os.read(os.pipe()[0], 1))
         train("sgd", {}, index)
 
     monkeypatch.setattr(replayer_module, "_BASE_TIMEOUT_SECONDS", 5)
     report = recorded.audit(script=hang_with_state)
     assert report.outcome == "missing_state" and "did not answer in" in report.detail
+    assert len(list(tmp_path.iterdir())) == 1
 
 
 def test_failure_of_the_auditors_script_is_lost(recorded):

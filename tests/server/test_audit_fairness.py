@@ -6,7 +6,9 @@ from msgspec.structs import replace
 
 from harness.mock_audits import start_mock_fleet, wait_until
 from pullpush.errors import RefusedError
+from pullpush.launcher.local import local_cluster
 from pullpush.protocol import routes
+from pullpush.protocol.audit import compute_environment_hash
 from pullpush.protocol.layout import MAX_TENSOR_COUNT
 
 WRONG_CORRECTION = np.full(32, 1e9, np.float32).tobytes()
@@ -51,6 +53,36 @@ def test_worker_that_withholds_two_states_is_retired_until_a_pardon_or_a_spare(t
         verdicts = ["suspended", "retired", "pardoned", "suspended", "retired", "replaced"]
         assert list_failures(fleet) == [(1, verdict) for verdict in verdicts]
         assert fleet.get_roster().is_dismissed("worker-1", 1)
+
+
+def test_worker_has_no_weight_from_its_first_timeout_at_an_auditor_that_others_reach(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet:
+        (auditor,) = fleet.auditors
+        fleet.run_rounds(3)
+        auditor.report(auditor.take_task(1), "missing_state")
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        auditor.report(auditor.poll())
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        retry = auditor.poll()
+        assert fleet.run_rounds().contributors == (0, 2, 3, 4)
+        auditor.report(retry)
+        assert fleet.run_rounds().contributors == (0, 1, 2, 3, 4)
+        assert list_failures(fleet) == []
+
+
+def test_worker_that_claims_the_environment_of_another_sites_auditor_is_not_sealed(tmp_path, monkeypatch):
+    """No auditor would replay it: its own has another environment, and the other lacks its shard."""
+
+    def plan_site_auditors(*arguments, plan_auditors=local_cluster.plan_auditors):
+        return tuple(replace(spec, site=site) for spec, site in zip(plan_auditors(*arguments), "ab", strict=True))
+
+    monkeypatch.setattr(local_cluster, "plan_auditors", plan_site_auditors)
+    with start_mock_fleet(tmp_path, worker_count=6, site_count=2, auditor_count=2) as fleet:
+        fleet.auditors[1].incarnation, fleet.auditors[1].environment = "upgraded", {"device": "other"}
+        claim_changes = {"environment_hash": compute_environment_hash({"device": "other"})}
+        for index in (0, 3, 4, 5):
+            fleet.workers[index].claim_changes = claim_changes
+        assert fleet.run_rounds().refusals == {0: "wrong-environment"}
 
 
 def test_auditor_that_no_worker_reaches_suspends_nobody(tmp_path):
@@ -136,7 +168,7 @@ def test_worker_keeps_a_state_for_as_long_as_a_successor_could_ask_for_it(tmp_pa
         epoch = fleet.workers[0].announcement.epoch
         fleet.cluster.processes[fleet.get_status().leader].kill()
         fleet.wait_for_announcement(lambda announcement: announcement.epoch > epoch)
-        assert auditor.poll().contributions == task.contributions
+        assert auditor.take_task(0).contributions == task.contributions
 
 
 def test_resume_ends_the_audits_of_earlier_rounds_and_keeps_the_convictions(tmp_path):

@@ -75,6 +75,9 @@ def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_
         record = fleet.run_rounds()
         assert (get_trust(record, 1), record.contributors, record.commit.correction_factor) == (0, (0, 2, 3, 4), 0.3)
 
+        witness = second.poll()
+        assert witness.worker != 1
+        second.report(witness)
         task = second.poll()
         assert (task.worker, list_rounds(task)) == (1, [2])
         second.report(task, "mismatch", detail="slice 0 differs")
@@ -83,7 +86,7 @@ def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_
             fleet.call(Identity("worker", "1"), routes.JOIN, None)
         fleet.stop_worker(1)
         record = fleet.run_rounds()
-        (event,) = record.audit_events
+        (event,) = (event for event in record.audit_events if event.worker == 1)
         assert (event.verdict, event.host, event.auditor, event.detail) == (
             "convicted", "worker-1", "auditor-1", "slice 0 differs",
         )  # fmt: skip
@@ -110,7 +113,7 @@ def test_too_many_convictions_pause_the_run_until_a_pardon_readmits_the_hosts(tm
         assert (status.state, status.head.round) == ("paused", 4)
         assert "workers [0, 1] were convicted" in status.reason
         assert fleet.report_hosts().is_waiting
-        with pytest.raises(RefusedError, match=r"workers \[2\] are neither convicted nor retired"):
+        with pytest.raises(RefusedError, match=r"workers \[2\] are neither convicted"):
             fleet.pardon(1, 2)
 
         fleet.pardon(0, 1)
@@ -152,7 +155,7 @@ def test_mismatch_and_its_evidence_survive_a_restart_of_all_servers(tmp_path):
         assert fleet.workers[3].announcement.audit.retained_rounds == (2,)
         assert not auditor.report(old_task, "mismatch")
         assert get_trust(fleet.run_rounds(), 3) == 0
-        task = auditor.poll()
+        task = auditor.take_task(3)
         assert task.contributions == first_task.contributions[-1:]
         auditor.report(task, "mismatch")
         wait_until(lambda: fleet.get_roster().convicted_hosts == {"worker-3"})

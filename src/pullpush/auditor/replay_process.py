@@ -26,6 +26,10 @@ class ReplayError(PullPushError):
     """The script exited or timed out without a result. The message has its ConfigError, or its last output."""
 
 
+class ReplayTimeoutError(ReplayError):
+    """The script was still running at the timeout."""
+
+
 class ReplayProcess:
     """The waits raise ReplayError."""
 
@@ -58,7 +62,7 @@ class ReplayProcess:
                         raise ReplayError(cause)
                 raise ReplayError(f"the script {describe_exit(exit_code)} before its last round{self._read_log_tail()}")
             if waited_seconds > timeout_seconds:
-                raise ReplayError(f"the script did not answer in {timeout_seconds:.0f} s{self._read_log_tail()}")
+                raise ReplayTimeoutError(f"the script did not answer in {timeout_seconds:.0f} s{self._read_log_tail()}")
             started_at = time.monotonic()
             await asyncio.sleep(POLL_SECONDS)
             waited_seconds += min(time.monotonic() - started_at, 1)  # A pause of this machine is not the script's.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from pullpush.auditor.fork_server import ForkServer
 from pullpush.auditor.model_cache import ModelCache
-from pullpush.auditor.replay_process import ReplayError, ReplayProcess, start_replay
+from pullpush.auditor.replay_process import ReplayError, ReplayProcess, ReplayTimeoutError, start_replay
 from pullpush.auditor.self_test import ScriptProfile
 from pullpush.auditor.state_inbox import StateInbox
 from pullpush.concurrency import TRANSIENT_ERRORS
@@ -79,6 +79,7 @@ class Replayer:
             audit_id=audit_id,
             outcome=result.outcome,
             mismatched_round=result.mismatched_round,
+            digest=result.digest,
             correction_sketches=result.correction_sketches,
             cleared_sketch=result.cleared_sketch,
             detail=_shorten_text(result.detail),
@@ -129,11 +130,12 @@ class Replayer:
     ) -> ReplayResult:
         """Raises UnavailableError unless the outcome is certainly the worker's doing.
 
-        A mismatch must come out the same twice. A failure must happen twice, and not without the worker's input.
+        A mismatch must come out the same twice. A failure must not happen without the worker's input. A crash must
+        happen twice, but a timeout only once, since a worker could otherwise occupy the slot for twice as long.
         """
         results: list[ReplayResult] = []
         errors: list[ReplayError] = []
-        while len(errors) < 2:
+        while len(errors) < 2 and not (errors and isinstance(errors[0], ReplayTimeoutError)):
             try:
                 result = await self._run_job(audit, inputs, job, process)
             except ReplayError as error:
@@ -149,7 +151,7 @@ class Replayer:
             await self._run_job(audit, inputs, replace(job, rounds=job.rounds[:1], kind="control"), None)
         except ReplayError as error:
             raise UnavailableError(f"without the worker's state too, {error}") from None
-        return ReplayResult(outcome="missing_state", detail=f"twice with the worker's state, {errors[-1]}")
+        return ReplayResult(outcome="missing_state", detail=f"with the worker's state, {errors[-1]}")
 
     async def _run_job(
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None

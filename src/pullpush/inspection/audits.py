@@ -59,7 +59,7 @@ def list_audit_rows(audits: AuditStatus, head_round: int) -> list[tuple[str, str
     """Returns the labels and the texts of `pullpush status`. A text may be empty."""
     counts = [f"{count} {verdict}" for verdict, count in sorted(audits.verdict_counts.items())]
     counts += [f"{audits.running_audit_count} running"] if audits.running_audit_count else []
-    auditors = {"live": audits.live_auditors, "absent": audits.absent_auditors}
+    auditors = {"live": audits.live_auditors, "absent": audits.absent_auditors, "faulty": audits.refuted_auditors}
     ages = {index: max(head_round - number, 0) for index, number in enumerate(audits.verified_rounds) if number}
     verified = f"{len(ages)} of {len(audits.verified_rounds)} workers"
     if ages:

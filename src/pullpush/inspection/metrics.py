@@ -171,8 +171,9 @@ def _describe_user_metrics(overview: Overview) -> Iterator[Metric]:
 
 
 def _describe_audits(audits: AuditStatus, head_round: int) -> Iterator[Metric]:
-    up_values = dict.fromkeys(audits.absent_auditors, 0) | dict.fromkeys(audits.live_auditors, 1)
-    yield _create_gauges("auditor_up", "1 if the auditor polls the leader.", "auditor", up_values)
+    up_values = dict.fromkeys(audits.absent_auditors + audits.refuted_auditors, 0)
+    up_values |= dict.fromkeys(audits.live_auditors, 1)
+    yield _create_gauges("auditor_up", "1 if the auditor takes audits.", "auditor", up_values)
     yield _create_gauge("running_audits", "Audits in progress.", audits.running_audit_count)
     verdicts = CounterMetricFamily("pullpush_audit_verdicts", "Verdicts in the whole run.", labels=["verdict"])
     for verdict in get_args(get_type_hints(AuditEvent)["verdict"]):

@@ -79,6 +79,8 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     audit_id: int
     outcome: Literal["match", "mismatch", "missing_state", "lost"]
     mismatched_round: int | None = None
+    digest: str = ""
+    """With `mismatch`: the hash of what the replay computed in that round. A conviction needs two equal ones."""
     correction_sketches: bytes = b""
     """With `match`: float32 tensor sketches of the drift correction with which the last replay ended."""
     cleared_sketch: bytes = b""
@@ -106,6 +108,8 @@ class AuditStatus(Struct, frozen=True, kw_only=True):
 
     live_auditors: list[str] = []
     absent_auditors: list[str] = []
+    refuted_auditors: list[str] = []
+    """Those that reported a mismatch in a round that another auditor matched. They get no audits until they restart."""
     running_audit_count: int = 0
     verdict_counts: dict[str, int] = {}
     """By `AuditEvent.verdict`, in the whole run."""

@@ -106,16 +106,17 @@ class ReplayDriver(OfflineDriver):
         if self._job.kind == "control":
             self._exit_with_result(ReplayResult(outcome="match"))
         sketches = b"" if self._pending else self._measure_correction()
+        claimed = _describe_contribution(expected, len(worker.arrays.slicing.parameter_indices))
+        names = [name for name, value in actual.items() if value != claimed[name]]
         if expected.next_state_hash is not None:
             if expected.next_round != replayed.commit.round + 1:
                 state = state.drop_offset()
                 self._local_round.import_state(state)
-            actual["next state"] = state.compute_hash()
-        claimed = _describe_contribution(expected, len(worker.arrays.slicing.parameter_indices))
-        if names := [name for name, value in actual.items() if value != claimed.get(name)]:
-            self._exit_with_result(
-                self._explain_mismatch(replayed, names, compute_hash(msgspec.msgpack.encode(actual)))
-            )
+            names += ["next state"] * (state.compute_hash() != expected.next_state_hash)
+        if names:
+            # The digest must not depend on `next_round`, which a second replay may know and the first may not.
+            digest = compute_hash(msgspec.msgpack.encode((actual, state.drop_offset().compute_hash())))
+            self._exit_with_result(self._explain_mismatch(replayed, names, digest))
         if not self._pending:
             self._exit_with_result(ReplayResult(outcome="match", correction_sketches=sketches))
         if self._job.saves_last_state:
@@ -208,5 +209,4 @@ def _describe_contribution(contribution: AuditedContribution, parameter_slice_co
         "schedule": header.schedule_digest,
         "clipped steps": header.clipped_step_count,
         "BatchNorm report": msgspec.msgpack.encode(header.batch_norm),
-        "next state": contribution.next_state_hash,
     }

@@ -42,6 +42,7 @@ class AssignedAudit:
     """The key in `AuditState.running_audits`."""
     task: AuditTask
     auditor: AuditorSpec
+    incarnation: str
     assigned_at: float
     is_retry: bool
 
@@ -76,14 +77,15 @@ class AuditorPool:
         self._auditors: dict[str, _Auditor] = {}
         self._failing_names: set[str] = set()
         """The auditors whose newest audit, in any incarnation, was lost or lacked its state."""
-        self._seen_hashes: set[str] = set()
-        """Every environment that an auditor has had in this term."""
+        self.refuted_incarnations: Mapping[str, str] = {}
+        """The ledger's `refuted_auditors`."""
         self._sites = self._environment_hashes = np.array([], np.str_)
 
     def set_fleet(self, specs: Iterable[AuditorSpec], worker_sites: Sequence[str], history: AuditHistory) -> None:
         """Takes the committed auditors, and each worker's site and newest claim."""
         self.specs = {spec.name: spec for spec in specs}
         self._auditors = {name: auditor for name, auditor in self._auditors.items() if name in self.specs}
+        self.refuted_incarnations = history.ledger.refuted_auditors
         self._sites = np.array(worker_sites)
         entries = map(history.ledger.contributions.get, range(len(worker_sites)))
         self._environment_hashes = np.array([get_claim(row[-1]).environment_hash if row else "" for row in entries])
@@ -94,7 +96,6 @@ class AuditorPool:
         if auditor is None or auditor.incarnation != poll.incarnation:
             environment_hash = compute_environment_hash(poll.environment)
             auditor = self._auditors[name] = _Auditor(poll.incarnation, poll.environment, environment_hash, now)
-            self._seen_hashes.add(environment_hash)
         auditor.polled_at = now
         own_ids = {audit_id for audit_id, audit in self.assigned.items() if audit.auditor.name == name}
         if lost_ids := own_ids.difference(poll.running_audit_ids):
@@ -115,7 +116,8 @@ class AuditorPool:
     def add_audit(self, name: str, rule_id: int, task: AuditTask, now: float, *, is_retry: bool) -> AuditTask:
         """Gives `task` to the auditor `name`, and returns it with a new id."""
         task = replace(task, audit_id=secrets.randbits(62))
-        self.assigned[task.audit_id] = AssignedAudit(rule_id, task, self.specs[name], now, is_retry)
+        incarnation = self._auditors[name].incarnation
+        self.assigned[task.audit_id] = AssignedAudit(rule_id, task, self.specs[name], incarnation, now, is_retry)
         return task
 
     def finish_audit(self, audit: AssignedAudit, outcome: Outcome, now: float) -> None:
@@ -138,13 +140,31 @@ class AuditorPool:
                 return audit
         return None
 
+    def get_identity(self, name: str) -> tuple[str, str]:
+        """Returns the name and the incarnation of an auditor that has polled."""
+        return name, self._auditors[name].incarnation
+
     def is_reachable(self, name: str) -> bool:
         """Returns False from a missing state until that auditor has received one for a later audit."""
         return self._auditors[name].missed_at <= self._auditors[name].reached_at
 
+    def find_withholding(self) -> set[int]:
+        """Returns the workers that missed a first timeout at an auditor that has received a later audit's state."""
+        workers = {audit.task.worker for audit in self.assigned.values() if audit.is_retry}
+        for worker, (audit, _) in self.deferred.items():
+            if (auditor := self._auditors.get(audit.auditor.name)) and auditor.reached_at > audit.assigned_at:
+                workers.add(worker)
+        return workers
+
+    def list_refuted(self) -> list[str]:
+        """Returns the names of the auditors that have not restarted since another auditor refuted them."""
+        refuted = self.refuted_incarnations
+        return sorted(name for name, auditor in self._auditors.items() if refuted.get(name) == auditor.incarnation)
+
     def list_live(self, now: float) -> list[str]:
-        """Returns the names of the auditors that poll."""
-        return sorted(name for name, auditor in self._auditors.items() if now < auditor.polled_at + ABSENCE_SECONDS)
+        """Returns the names of the auditors that poll, and are not refuted."""
+        polling = {name for name, auditor in self._auditors.items() if now < auditor.polled_at + ABSENCE_SECONDS}
+        return sorted(polling.difference(self.list_refuted()))
 
     def find_readable(self, name: str) -> Mask:
         """Returns by worker whether the auditor `name` has its shard, and the environment of its newest claim."""
@@ -161,11 +181,12 @@ class AuditorPool:
             is_audited |= self.find_readable(name)
         return is_audited
 
-    def has_other_auditor(self, name: str, worker: int, now: float) -> bool:
-        """Returns whether an auditor other than `name` can replay `worker`, or may be about to poll a new leader."""
-        if now < self._started_at + ABSENCE_SECONDS and len(self._auditors) < len(self.specs):
-            return True
-        return any(other != name and self.find_readable(other)[worker] for other in self.list_live(now))
+    def has_other_auditor(self, name: str, worker: int) -> bool:
+        """Returns whether a listed auditor other than `name` may be able to replay `worker`, even if it is absent."""
+        others = self.specs.keys() - {name, *self.list_refuted()}
+        return any(
+            (self.find_readable if other in self._auditors else self._find_shards)(other)[worker] for other in others
+        )
 
     def list_environments(self, site: str, now: float) -> list[ReplayEnvironment]:
         """Returns the environments of the auditors of `site`, or none while they cannot judge a worker's.
@@ -182,10 +203,14 @@ class AuditorPool:
         return [] if claimed_hashes and claimed_hashes.isdisjoint(environments) else list(environments.values())
 
     def find_unverifiable(self, claims: Mapping[int, ReplayClaim], now: float) -> set[int]:
-        """Returns the workers whose environment no auditor has had, while their site's auditors can judge it."""
-        unknown = {worker for worker, claim in claims.items() if claim.environment_hash not in self._seen_hashes}
-        sites = {site for site in set(self._sites[list(unknown)].tolist()) if self.list_environments(site, now)}
-        return {worker for worker in unknown if self._sites[worker] in sites}
+        """Returns the workers whose environment no auditor of their own site has, while those can judge it."""
+        sites = self._sites.tolist()
+        hashes = {site: set(map(compute_environment_hash, self.list_environments(site, now))) for site in set(sites)}
+        return {
+            worker
+            for worker, claim in claims.items()
+            if hashes[sites[worker]] and claim.environment_hash not in hashes[sites[worker]]
+        }
 
     def _find_shards(self, name: str) -> Mask:
         site = self.specs[name].site

@@ -37,13 +37,14 @@ def plan_replacements(membership: Membership, dismissals: Iterable[Dismissal], w
 
 
 def plan_pardon(membership: Membership, workers: Set[int], state: AuditState) -> Membership:
-    """Withdraws every dismissal of `workers`, and the retirement of one that no spare has replaced."""
+    """Withdraws every dismissal of `workers`, and the retirement or first mismatch of one that still has its index."""
     roster = roster_changes.get_roster(membership)
     roster_changes.resolve_hosts(roster, workers)
-    retired = workers & set(np.flatnonzero(state.standings.statuses == Status.RETIRED).tolist())
+    is_barred = np.isin(state.standings.statuses, (Status.MISMATCHED, Status.RETIRED))
+    retired = workers & set(np.flatnonzero(is_barred).tolist())
     dismissed = {dismissal.worker for dismissal in roster.dismissals if not dismissal.is_pardoned}
     if others := sorted(workers - retired - dismissed):
-        raise RefusedError("not-convicted", f"workers {others} are neither convicted nor retired")
+        raise RefusedError("not-convicted", f"workers {others} are neither convicted, mismatched nor retired")
     reason = ReplacementReason.MISSING_STATES.value
     retirements = (Dismissal(worker=worker, host=roster.hosts[worker], reason=reason) for worker in sorted(retired))
     dismissals = (

@@ -13,7 +13,7 @@ from pullpush.protocol.audit import AuditEvent, AuditorPoll, AuditReport
 from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.roster import Roster
 from pullpush.server.coordinator.audits.auditors import AssignedAudit, AuditorPool
-from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.server.coordinator.audits.history import Accusation, AuditHistory
 from pullpush.server.coordinator.audits.weighing import POLICY
 
 _MAX_DETAIL_LENGTH = 300
@@ -22,7 +22,11 @@ _LOST = ReplayResult(Outcome.LOST)
 
 
 class AuditDispatcher:
-    """Results wait in a queue until `apply_results`, since a sealed attempt replaces `history` when it commits."""
+    """Results wait in a queue until `apply_results`, since a sealed attempt replaces `history` when it commits.
+
+    A conviction needs two replays with the same digest. The second is another auditor's if one is listed, and that
+    auditor must first have matched a round of another worker that is no older. See journal/faulty-auditors.md.
+    """
 
     def __init__(self, history: AuditHistory, secret: bytes, now: float) -> None:
         state = history.state
@@ -31,57 +35,59 @@ class AuditDispatcher:
         self.history = AuditHistory(state, history.ledger)
         self.pool = AuditorPool(now)
         self._secret = secret
-        self._results: list[tuple[AssignedAudit, ReplayResult, str]] = []
+        self._results: list[tuple[AssignedAudit, ReplayResult, AuditReport | None]] = []
+        self._witnesses: dict[int, set[tuple[str, str]]] = {}
+        """By accused worker: the names and incarnations of the auditors that have reported such a match since."""
 
     def add_poll(self, name: str, poll: AuditorPoll, now: float) -> None:
         """Notes the heartbeat of the auditor `name`, which must be listed."""
-        self._results += [(audit, _LOST, "") for audit in self.pool.add_poll(name, poll, now)]
+        self._results += [(audit, _LOST, None) for audit in self.pool.add_poll(name, poll, now)]
 
-    def add_report(self, name: str, report: AuditReport, now: float) -> bool:
-        """Returns whether the audit was running. Raises RefusedError if the report contradicts its task."""
+    def list_accused(self) -> list[int]:
+        """Returns the workers that await a second replay."""
+        workers: list[int] = np.flatnonzero(self.history.state.standings.statuses == Status.MISMATCHED).tolist()
+        return workers
+
+    def add_report(self, name: str, report: AuditReport, now: float, *, is_paused: bool) -> bool:
+        """Returns whether the audit was running. Raises RefusedError if the report contradicts its task.
+
+        While too many mismatches pause the run, no further worker is accused, so that the others remain as witnesses.
+        """
         audit = self.pool.assigned.get(report.audit_id)
         if audit is None or audit.auditor.name != name:
             return False
         result = self._parse_report(audit.task, report)
+        if is_paused and result.outcome == Outcome.MISMATCH and audit.task.worker not in self.list_accused():
+            result = _LOST
         self.pool.finish_audit(audit, result.outcome, now)
         if result.outcome == Outcome.MISSING_STATE and not audit.is_retry:
             if self.pool.deferred.setdefault(audit.task.worker, (audit, now))[0] is audit:
                 return True
             result = _LOST
-        self._results.append((audit, result, report.detail[:_MAX_DETAIL_LENGTH]))
+        self._results.append((audit, result, report))
         return True
 
     def apply_results(self, now: float) -> list[AuditEvent]:
         """Applies the queued results, and those of absent auditors' audits. Returns the decisions."""
-        results = [*self._results, *((audit, _LOST, "") for audit in self.pool.remove_orphans(now))]
+        results = [*self._results, *((audit, _LOST, None) for audit in self.pool.remove_orphans(now))]
         self._results = []
-        events = []
-        for audit, result, detail in results:
-            task, name, ledger = audit.task, audit.auditor.name, self.history.ledger
-            state, verdict = apply_result(self.history.state, audit.rule_id, result, POLICY)
-            if verdict == Verdict.REPEAT:
-                ledger = replace(ledger, accusers=ledger.accusers | {task.worker: name})
-            self.history = AuditHistory(state, ledger)
-            if verdict != Verdict.NONE:
-                rounds = tuple(contribution.header.round for contribution in task.contributions)
-                rounds = rounds if result.mismatched_round is None else (result.mismatched_round,)
-                fields = {"rounds": rounds, "auditor": name, "detail": detail, "verdict": verdict.value}
-                events.append(replace(AuditEvent(worker=task.worker, host=task.host, verdict="passed"), **fields))
+        events = [event for arguments in results if (event := self._apply_result(*arguments))]
+        self.pool.refuted_incarnations = self.history.ledger.refuted_auditors
         self.pool.remove_void_audits(self.history.state.running_audits)
         return events
 
-    def assign_task(self, name: str, roster: Roster, is_admitted: Mask, now: float) -> AuditTask | None:
+    def assign_task(
+        self, name: str, roster: Roster, is_admitted: Mask, now: float, *, is_paused: bool
+    ) -> AuditTask | None:
         """Returns the next audit for the auditor `name`, among the workers in `is_admitted`, or None."""
         pool, state = self.pool, self.history.state
         standings = copy_table(state.standings, len(is_admitted))
         is_readable = pool.find_readable(name) & is_admitted
-        for worker, accuser in self.history.ledger.accusers.items():
-            is_own_mismatch = accuser == name and standings.statuses[worker] == Status.MISMATCHED
-            is_readable[worker] &= not (is_own_mismatch and pool.has_other_auditor(name, worker, now))
+        needs_witness = self._exclude_accused(name, is_readable, is_paused=is_paused)
         if retry := pool.pop_retry(name, is_readable):
             return pool.add_audit(name, retry.rule_id, retry.task, now, is_retry=True)
 
-        if state.revealable_evidence:  # While no round commits, a second replay of a verified one shows nothing.
+        if state.revealable_evidence and not needs_witness:  # Otherwise a paused run would repeat verified rounds.
             is_verified = standings.verified_rounds >= state.revealable_evidence.round_number
             is_verified[list(state.pins)] = False
             is_readable &= ~is_verified
@@ -104,6 +110,63 @@ class AuditDispatcher:
                 )
                 return pool.add_audit(name, rule_id, task, now, is_retry=False)
         return None
+
+    def _exclude_accused(self, name: str, is_readable: Mask, *, is_paused: bool) -> bool:
+        """Clears in `is_readable` the second replays that `name` must not run. Returns whether it lacks a witness."""
+        state, pool = self.history.state, self.pool
+        evidence, can_witness = state.revealable_evidence, True
+        if evidence and not is_paused:  # An auditor of attackers alone would never match a round.
+            is_candidate = is_readable & (copy_table(state.standings, len(is_readable)).statuses <= Status.SUSPENDED)
+            can_witness = bool(is_candidate[evidence.workers].any())
+        needs_witness = False
+        for worker in self.list_accused():
+            accusation = self.history.ledger.accusations.get(worker)
+            if accusation and accusation.auditor == name and pool.has_other_auditor(name, worker):
+                is_readable[worker] = False
+            elif is_readable[worker] and can_witness and pool.get_identity(name) not in self._witnesses.get(worker, ()):
+                is_readable[worker], needs_witness = False, True
+        return needs_witness
+
+    def _apply_result(
+        self, audit: AssignedAudit, result: ReplayResult, report: AuditReport | None
+    ) -> AuditEvent | None:
+        task, name, ledger = audit.task, audit.auditor.name, self.history.ledger
+        if (running := self.history.state.running_audits.get(audit.rule_id)) is None:
+            return None
+        detail, digest = (report.detail[:_MAX_DETAIL_LENGTH], report.digest) if report else ("", "")
+        rounds = running.rounds if result.mismatched_round is None else (result.mismatched_round,)
+        accusation = ledger.accusations.get(task.worker) if running.has_mismatched else None
+        if accusation and result.outcome == Outcome.MISMATCH and digest != accusation.digest:
+            result = ReplayResult(Outcome.MISSING_STATE)
+            detail = f"the replays of {accusation.auditor} and {name} also differ from each other; {detail}"
+        state, verdict = apply_result(self.history.state, audit.rule_id, result, POLICY)
+        if verdict == Verdict.REPEAT:
+            accusation = Accusation(
+                auditor=name,
+                incarnation=audit.incarnation,
+                round=rounds[0],
+                digest=digest,
+                is_first_round=rounds[0] == running.rounds[0],
+            )
+            ledger = replace(ledger, accusations=ledger.accusations | {task.worker: accusation})
+            self._witnesses.pop(task.worker, None)
+        elif result.outcome == Outcome.MATCH:
+            for worker in self.list_accused():
+                if worker not in ledger.accusations or ledger.accusations[worker].round <= rounds[-1]:
+                    self._witnesses.setdefault(worker, set()).add((name, audit.incarnation))
+            if accusation and accusation.auditor != name and accusation.is_first_round:
+                refuted = ledger.refuted_auditors | {accusation.auditor: accusation.incarnation}
+                ledger = replace(ledger, refuted_auditors=refuted)
+                detail = (
+                    f"the second replay matches, so {accusation.auditor} is faulty and gets no audits until it restarts"
+                )
+            if accusation and verdict == Verdict.NONE:
+                verdict = Verdict.SUSPENDED
+        self.history = AuditHistory(state, ledger)
+        event = AuditEvent(
+            worker=task.worker, host=task.host, verdict="passed", rounds=rounds, auditor=name, detail=detail
+        )
+        return None if verdict == Verdict.NONE else replace(event, verdict=verdict.value)
 
     def _parse_report(self, task: AuditTask, report: AuditReport) -> ReplayResult:
         outcome = Outcome(report.outcome)

@@ -25,6 +25,17 @@ _RECENT_CONTRIBUTION_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
+class Accusation(Struct, frozen=True, kw_only=True):
+    """The first mismatch of a worker that awaits its second replay."""
+
+    auditor: str
+    incarnation: str
+    round: int
+    digest: str
+    is_first_round: bool
+    """Whether the replay began with `round`, as the second will. Only then does a match prove the auditor faulty."""
+
+
 class Ledger(Struct, frozen=True, kw_only=True):
     """The facts that the rule's state lacks."""
 
@@ -32,8 +43,10 @@ class Ledger(Struct, frozen=True, kw_only=True):
     """By worker, oldest first: every one that an audit can still name, and always the newest."""
     tenures: dict[int, tuple[int, int]] = {}
     """The result of `_count_tenures` for the roster that the history reflects."""
-    accusers: dict[int, str] = {}
-    """By worker: the auditor that last reported a mismatch."""
+    accusations: dict[int, Accusation] = {}
+    """By worker. An entry has a meaning only while its worker's status is MISMATCHED."""
+    refuted_auditors: dict[str, str] = {}
+    """By name: the incarnation that reported a mismatch in a round that another auditor matched."""
     unreset_workers: frozenset[int] = frozenset()
     """Those that were sealed while they had to reset. Each has since been ordered to, at the start of a round."""
     verdict_counts: dict[str, int] = {}

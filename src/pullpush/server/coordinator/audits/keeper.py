@@ -77,8 +77,15 @@ class AuditKeeper:
     # The rounds
 
     def find_pause_reason(self) -> str | None:
-        """Returns why the run waits for a pardon."""
-        return find_pause_reason(self._roster.list_convicted_workers(), self._term.config.byzantine_count)
+        """Returns why the run waits for a pardon, or for second replays."""
+        convicted, limit = self._roster.list_convicted_workers(), max(self._term.config.byzantine_count, 1)
+        accused = sorted(set(self._dispatcher.list_accused()) - self._term.run.revoked - set(convicted))
+        if (reason := find_pause_reason(convicted, limit)) or len(convicted) + len(accused) <= limit:
+            return reason
+        return (
+            f"replays of workers {accused} differ, and with the convicted ones they are more than max(f, 1) = {limit}, "
+            "so the script or an auditor probably does not replay exactly; correct that, or use `pullpush pardon`"
+        )
 
     def find_exclusions(self, contributions: Mapping[int, Contribution]) -> dict[int, str]:
         """Returns the workers whose contributions must not be sealed, each with the reason for the record."""
@@ -181,7 +188,8 @@ class AuditKeeper:
     def add_report(self, name: str, report: AuditReport) -> bool:
         """Returns whether the audit was still running."""
         self._roster.check_auditor(name)
-        is_running = self._dispatcher.add_report(name, report, time.monotonic())
+        is_paused = self.find_pause_reason() is not None
+        is_running = self._dispatcher.add_report(name, report, time.monotonic(), is_paused=is_paused)
         self._apply_results()
         self._changed.notify()
         return is_running
@@ -197,7 +205,8 @@ class AuditKeeper:
         is_suspended = (standings.statuses > Status.ACTIVE) & (standings.statuses < Status.CONVICTED)
         return AuditStatus(
             live_auditors=live_names,
-            absent_auditors=sorted(pool.specs.keys() - live_names),
+            absent_auditors=sorted(pool.specs.keys() - live_names - set(pool.list_refuted())),
+            refuted_auditors=pool.list_refuted(),
             running_audit_count=len(pool.assigned),
             verdict_counts=dict(verdict_counts),
             convicted_workers=self._roster.list_convicted_workers(),
@@ -215,7 +224,8 @@ class AuditKeeper:
     def _select_weightless(self, contributions: Mapping[int, Contribution]) -> set[int]:
         claims = {worker: get_claim(contribution) for worker, contribution in contributions.items()}
         round_number = self._term.run.head.round + 1
-        return select_weightless(self._dispatcher.history.state, round_number, claims, self._term.config.quorum)
+        state, withholding = self._dispatcher.history.state, self._dispatcher.pool.find_withholding()
+        return select_weightless(state, round_number, claims, withholding, self._term.config.quorum)
 
     def _assign_task(self, name: str) -> AuditTask | None:
         is_open = not (self._is_sealed or self._term.run.head.commit.is_final or self._term.has_ended)
@@ -223,11 +233,12 @@ class AuditKeeper:
         if (
             not is_open
             or self._convictions
-            or self.find_pause_reason()
+            or find_pause_reason(self._roster.list_convicted_workers(), self._term.config.byzantine_count)
             or name not in self._dispatcher.pool.list_live(now)
         ):
             return None
-        return self._dispatcher.assign_task(name, self._roster, self._find_admitted(), now)
+        is_paused = self.find_pause_reason() is not None
+        return self._dispatcher.assign_task(name, self._roster, self._find_admitted(), now, is_paused=is_paused)
 
     def _follow_membership(self, *, is_announced: bool = True) -> None:
         roster, dispatcher, config = self._roster, self._dispatcher, self._term.config

@@ -45,8 +45,10 @@ def find_exclusions(
     return exclusions | dict.fromkeys(unverifiable if len(unverifiable) <= limit else (), "wrong-environment")
 
 
-def select_weightless(state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim], quorum: int) -> set[int]:
-    """Returns the workers in `claims` that are sealed without weight.
+def select_weightless(
+    state: AuditState, round_number: int, claims: Mapping[int, ReplayClaim], withholding: Set[int], quorum: int
+) -> set[int]:
+    """Returns the workers in `claims` that are sealed without weight. Those in `withholding` count as suspended.
 
     A suspension ends only through the audit of a later round, which needs commits. So as many suspended workers keep
     their weight as the quorum needs. They are audited first, and a mismatch or a retirement ends this exemption.
@@ -55,7 +57,7 @@ def select_weightless(state: AuditState, round_number: int, claims: Mapping[int,
     weightless = {worker for worker in claims if standings.statuses[worker] > Status.SUSPENDED}
     invalid = _find_invalid(state, round_number, claims)
     suspended = invalid.union(worker for worker in claims if standings.statuses[worker] == Status.SUSPENDED)
-    suspended -= weightless
+    suspended = (suspended | (claims.keys() & withholding)) - weightless
     exempt_count = max(quorum - (len(claims) - len(weightless) - len(suspended)), 0)
     failure_counts = standings.missing_state_counts + standings.correction_failure_counts
     ranking = sorted(suspended, key=lambda worker: (worker in invalid, failure_counts[worker], worker))
