@@ -66,3 +66,12 @@ def test_tenth_of_the_workers_cannot_set_a_buffer_however_small_the_sites(site_c
         ]
         [median] = channel.combine_rows(np.concatenate(summaries), segment).view(np.float32)
         assert 0.375 <= np.mean(values <= median) <= 0.625
+
+
+@pytest.mark.parametrize("trim_count", [0, 1, 7, 20])
+def test_trimmed_mean_counts_each_tie_once(trim_count):
+    values = np.array([-1e15, -2, -1e-40, -0.0, 0, 1, 1 + 2**-23, 1e15], np.float32)
+    rows = np.random.default_rng(0).choice(values, (41, 300))
+    kept = np.sort(rows, axis=0)[trim_count : 41 - trim_count].astype(np.float64)
+    errors = np.abs(compute_trimmed_mean(rows, trim_count) - kept.mean(axis=0))
+    assert (errors <= 1e-7 * np.abs(kept).max(axis=0) + 1e-44).all()

@@ -37,17 +37,17 @@ def send_state(parent, state, parent_id=FIRST):
 
 
 @pytest.mark.parametrize("scale", [1e-20, 1, 1e30])
-def test_only_the_sums_are_rounded_and_by_a_tenth_of_their_change(scale):
+def test_only_the_sums_are_rounded_and_by_under_a_percent_of_their_change(scale):
     parent, exact = create_state(0), create_state(1)
     for previous, sums in zip(list_sums(parent), list_sums(exact), strict=True):
         previous *= 100 * scale
         sums[:] = previous + scale * sums
     rounded = exact.copy()
-    assert len(msgspec.msgpack.encode(send_state(parent, rounded))) < 0.4 * exact.nbytes
+    assert len(msgspec.msgpack.encode(send_state(parent, rounded))) < 0.5 * exact.nbytes
     for actual, expected in zip(list_sums(rounded), list_sums(exact), strict=True):
         errors = (actual - expected) / scale
-        assert errors.std() < 0.11
-        assert abs(errors.mean()) < 0.02
+        assert errors.std() < 0.007
+        assert abs(errors.mean()) < 0.001
         actual[:] = expected
     assert rounded.tobytes() == exact.tobytes()
 

@@ -9,13 +9,17 @@ from __future__ import annotations
 import math
 from typing import Any
 
+import numba
 import numpy as np
+from llvmlite import ir
+from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from pullpush.algorithm.kernels import Doubles, Floats, Matrix, compile_kernel
+from pullpush.algorithm.kernels import Doubles, Floats, Matrix, compile_block_function, compile_kernel
 
 _TILE_ROW_COUNT = 16  # These rows of the product share each load of four rows of the right factor.
-_INTEGER_NORM = 2.0**26  # Every partial sum of an inner product then stays below 2 ** 53.
+_LANE_COUNT = 32
+_INTEGER_NORM = 4000  # With rounding, a norm stays below 2 ** 12, and each partial sum of a product below 2 ** 24.
 
 
 @compile_kernel()
@@ -35,37 +39,68 @@ def _add_product(left: Matrix, right: Matrix, product: Matrix) -> None:
                 product[i, j] += left[i, k] * right[k, j]
 
 
-@compile_kernel(inline=True)
+@compile_kernel()
+def _add_sparse_product(left_columns: Matrix, right: Matrix, product: Matrix) -> None:
+    for k in range(len(right)):
+        for i in range(len(product)):
+            factor = left_columns[k, i]
+            if factor != 0:
+                row, total = right[k], product[i]
+                for j in range(len(total)):
+                    total[j] += factor * row[j]
+
+
+@intrinsic
+def _sum_lane_products(_: Any, left: Any, right: Any, start: Any) -> Any:
+    """The inner product of _LANE_COUNT values from `start`, as a tree. Numba vectorizes no sum with a fixed order."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        def load_lanes(array_type: Any, array: Any) -> Any:
+            pointer = builder.gep(context.make_array(array_type)(context, builder, array).data, [arguments[2]])
+            vector_type = ir.VectorType(context.get_value_type(array_type.dtype), _LANE_COUNT)
+            lanes = builder.load(builder.bitcast(pointer, vector_type.as_pointer()), align=1)
+            return builder.fpext(lanes, ir.VectorType(ir.DoubleType(), _LANE_COUNT))
+
+        def select_lanes(lanes: Any, first: int, count: int) -> Any:
+            indices = ir.Constant(ir.VectorType(ir.IntType(32), count), list(range(first, first + count)))
+            return builder.shuffle_vector(lanes, lanes, indices)
+
+        totals = builder.fmul(*map(load_lanes, signature.args[:2], arguments[:2]))
+        while count := totals.type.count // 2:
+            totals = builder.fadd(select_lanes(totals, 0, count), select_lanes(totals, count, count))
+        return builder.extract_element(totals, ir.IntType(32)(0))
+
+    return (numba.float64(left, right, start), generate_code) if left.layout == right.layout == "C" else None
+
+
+@compile_block_function
 def sum_products(left: Any, right: Any) -> Any:
-    """For kernels: the inner product of two vectors in float64. Its four partial sums overlap, in a fixed order."""
-    total_0 = total_1 = total_2 = total_3 = 0.0
-    unrolled_count = np.uint64(len(left) // 4 * 4)
-    one, two, three = np.uint64(1), np.uint64(2), np.uint64(3)  # An unsigned index needs no test for wraparound.
-    for j in range(np.uint64(0), unrolled_count, np.uint64(4)):
-        total_0 += np.float64(left[j]) * right[j]
-        total_1 += np.float64(left[j + one]) * right[j + one]
-        total_2 += np.float64(left[j + two]) * right[j + two]
-        total_3 += np.float64(left[j + three]) * right[j + three]
-    for j in range(unrolled_count, np.uint64(len(left))):
-        total_0 += np.float64(left[j]) * right[j]
-    return (total_0 + total_1) + (total_2 + total_3)
+    """For kernels: the inner product of two contiguous vectors in float64, in a fixed order."""
+    total = 0.0
+    unrolled_count = len(left) // _LANE_COUNT * _LANE_COUNT
+    for start in range(0, unrolled_count, _LANE_COUNT):
+        total += _sum_lane_products(left, right, start)  # type: ignore[call-arg]
+    for j in range(unrolled_count, len(left)):
+        total += np.float64(left[j]) * right[j]
+    return total
 
 
 @compile_kernel()
 def _add_row_products(left: Matrix, right: Matrix, totals: Doubles) -> None:
     for i in range(len(left)):
-        totals[i] += sum_products(left[i], right[i])
+        totals[i] += sum_products(left[i], right[i if len(right) > 1 else 0])
 
 
 @compile_kernel()
 def _project_rows(rows: Doubles, vector: Doubles, projections: Doubles) -> None:
-    for i, row in enumerate(rows.reshape(len(projections), len(vector))):
-        projections[i] = sum_products(row, vector)
+    for i in range(len(projections)):
+        projections[i] = sum_products(rows[i * len(vector) : (i + 1) * len(vector)], vector)
 
 
 @compile_kernel()
 def _add_weighted_rows(weights: Doubles, rows: Doubles, total: Doubles) -> None:
-    for i, row in enumerate(rows.reshape(len(weights), len(total))):
+    for i in range(len(weights)):
+        row = rows[i * len(total) :]
         for j in range(len(total)):
             total[j] += weights[i] * row[j]
 
@@ -73,10 +108,20 @@ def _add_weighted_rows(weights: Doubles, rows: Doubles, total: Doubles) -> None:
 @compile_kernel()
 def _measure_distances(rows: Doubles, center: Doubles, distances: Doubles) -> None:
     differences = np.empty_like(center)
-    for i, row in enumerate(rows.reshape(len(distances), len(center))):
+    for i in range(len(distances)):
+        row = rows[i * len(center) :]
         for j in range(len(center)):
             differences[j] = row[j] - center[j]
         distances[i] = np.sqrt(sum_products(differences, differences))
+
+
+@compile_kernel()
+def _normalize_rows(rows: Doubles, row_size: int) -> None:
+    for start in range(0, len(rows), row_size):
+        row = rows[start : start + row_size]
+        factor = 1 / (np.sqrt(sum_products(row, row)) + 1e-100)
+        for j in range(row_size):
+            row[j] *= factor
 
 
 def _flatten_to_doubles(array: NDArray[Any]) -> Doubles:
@@ -88,7 +133,7 @@ def _convert_to_matrix(array: NDArray[Any]) -> Matrix:
 
 
 def compute_inner_products(left: Floats, right: Floats) -> Doubles:
-    """Returns the inner products along the last axis of two arrays of the same shape, computed in float64."""
+    """Returns the inner products along the last axis in float64. `right` has the shape of `left`, or one row."""
     totals = np.zeros(left.shape[:-1])
     _add_row_products(_convert_to_matrix(left), _convert_to_matrix(right), totals.reshape(-1))
     return totals
@@ -97,28 +142,42 @@ def compute_inner_products(left: Floats, right: Floats) -> Doubles:
 def compute_distances(rows: NDArray[Any], center: NDArray[Any] | float = 0.0) -> Doubles:
     """Returns the Euclidean distance from `center` along the last axis of `rows`."""
     distances = np.empty(rows.shape[:-1])
-    vector = _flatten_to_doubles(np.broadcast_to(center, rows.shape[-1]))
+    vector = np.full(rows.shape[-1], center, np.float64)
     _measure_distances(_flatten_to_doubles(rows), vector, distances.reshape(-1))
     return distances
 
 
 def normalize_rows(rows: NDArray[Any]) -> Doubles:
     """Returns `rows` in float64, scaled to unit norm along the last axis. A row of zeros stays zero."""
-    directions = rows.astype(np.float64)
-    directions /= compute_distances(directions)[..., None] + 1e-100
+    directions = rows.astype(np.float64, order="C")
+    _normalize_rows(directions.reshape(-1), rows.shape[-1])
     return directions
 
 
-def compute_gram(rows: Floats) -> Floats:
-    """Returns `rows @ rows.T`. Rows are rounded to integers so small that BLAS is exact in float64, in any order."""
-    units = compute_distances(rows) / _INTEGER_NORM + 1e-100
+def round_rows(rows: Floats) -> tuple[Floats, Floats]:
+    """Returns integers and their unit in each row. Their products are exact in float32, in whatever order BLAS sums.
+
+    For a sketch, the error of such an inner product is about 1e-4 of the product of the norms.
+    """
+    units = (np.sqrt(compute_inner_products(rows, rows)) / _INTEGER_NORM + 1e-20).astype(np.float32)
     integers = rows / units[:, None]
-    np.rint(integers, out=integers)
-    products = integers @ integers.T
-    products *= units
-    products *= units[:, None]
-    gram: Floats = products.astype(np.float32)
+    return np.rint(integers, out=integers), units
+
+
+def compute_gram(rows: Floats) -> Floats:
+    """Returns `rows @ rows.T`, with the error of `round_rows`."""
+    integers, units = round_rows(rows)
+    gram: Floats = integers @ integers.T
+    gram *= units
+    gram *= units[:, None]
     return gram
+
+
+def multiply_sparse(left: Floats, right: Floats) -> Floats:
+    """Returns `left @ right` of two matrices, in a time that is proportional to the nonzero values of `left`."""
+    product = np.zeros((len(left), right.shape[1]), np.float32)
+    _add_sparse_product(_convert_to_matrix(left.T), _convert_to_matrix(right), product)
+    return product
 
 
 def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
@@ -127,6 +186,8 @@ def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
         projections = np.empty(len(left))
         _project_rows(_flatten_to_doubles(left), _flatten_to_doubles(right), projections)
         return projections
+    if left.ndim == 2 and right.ndim == 1 and left.dtype == right.dtype == np.float32:
+        return compute_inner_products(left, right[None]).astype(np.float32)
     if right.ndim == 1:
         return (left * right).sum(axis=-1)
     if left.ndim == 1 and right.dtype == np.float64:
@@ -134,7 +195,7 @@ def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
         _add_weighted_rows(_flatten_to_doubles(left), _flatten_to_doubles(right), total)
         return total
     if left.ndim == 1:
-        return (left[:, None] * right).sum(axis=0)
+        return multiply_sparse(left[None], right)[0]
     product = np.zeros((len(left), right.shape[1]), np.float32)
     _add_product(_convert_to_matrix(left), _convert_to_matrix(right), product)
     return product

@@ -1,6 +1,6 @@
 """The rule's state as a change from the previous round's. See journal/rule-state-delta.md.
 
-Most of a state is decayed sums of sketches. Their change is rounded to 4 bits a value, and the leader continues from
+Most of a state is decayed sums of sketches. Their change is rounded to 8 bits a value, and the leader continues from
 the rounded sums, so the replicas reproduce its state bit for bit without running the rule. All else is sent as it is.
 """
 
@@ -16,48 +16,39 @@ from pullpush.protocol.records import AttemptId
 
 _GROUP_SIZE = 32
 """Values with one scale: the sketch of one tensor."""
-_GROUP_BYTES = 2 + _GROUP_SIZE // 2
+_GROUP_BYTES = 2 + _GROUP_SIZE
 """The scale as a bfloat16, and the codes. A negative scale means that the codes replace the parent's values."""
-_MAX_CODE = 7
+_MAX_CODE = 127
 
 
 @compile_block_function
 def _decode_group(group: Bytes, parent: Floats, values: Floats) -> None:
     scale = np.uint32((group[0] << 16) | (group[1] << 24)).view(np.float32)
     is_replaced = group[1] >= 128
-    for j in range(_GROUP_SIZE // 2):
-        values[j] = scale * np.float32((group[2 + j] & 15) - _MAX_CODE)
-    for j in range(_GROUP_SIZE // 2):
-        values[_GROUP_SIZE // 2 + j] = scale * np.float32((group[2 + j] >> 4) - _MAX_CODE)
-    for j in range(0 if is_replaced else _GROUP_SIZE):
-        values[j] += parent[j]
+    for j in range(_GROUP_SIZE):
+        values[j] = (np.float32(0) if is_replaced else parent[j]) + scale * np.float32(np.int8(group[2 + j]))
 
 
 @compile_block_function
-def _encode_group(group: Bytes, parent: Floats, values: Floats, codes: Bytes) -> None:
-    """Replacing is for a sum that the rule has cleared, of which a rounded change would leave a tenth."""
+def _encode_group(group: Bytes, parent: Floats, values: Floats) -> None:
+    """Replacing is for a sum that the rule has cleared, of which a rounded change would leave the error."""
     max_value = max_change = np.int32(0)
     for j in range(_GROUP_SIZE):  # Comparisons of the bits vectorize, and those of floats do not.
         max_value = max(max_value, np.int32(np.float32(values[j]).view(np.int32) & 0x7FFFFFFF))
         max_change = max(max_change, np.int32(np.float32(values[j] - parent[j]).view(np.int32) & 0x7FFFFFFF))
     is_replaced = max_value < max_change
     step = np.int32(min(max_value, max_change)).view(np.float32) / np.float32(_MAX_CODE)
-    bits = np.float32(step).view(np.uint32) >> 16 | is_replaced << 15
+    bits = (np.float32(step).view(np.uint32) + 0xFFFF) >> 16 & 0x7FFF | is_replaced << 15
     group[0], group[1] = bits & 255, bits >> 8
     scale = np.uint32(bits << 16).view(np.float32)
     inverse = np.float32(1) / scale if abs(scale) > 1e-30 else np.float32(0)
-    for j in range(0 if is_replaced else _GROUP_SIZE):
-        values[j] -= parent[j]
     for j in range(_GROUP_SIZE):
-        codes[j] = np.int32(values[j] * inverse + np.float32(_MAX_CODE + 0.5))
-    for j in range(_GROUP_SIZE // 2):
-        group[2 + j] = codes[j] | codes[j + _GROUP_SIZE // 2] << 4
+        group[2 + j] = np.int32(np.rint((values[j] - (np.float32(0) if is_replaced else parent[j])) * inverse))
 
 
 @compile_kernel()
 def _advance_rows(parent: Bytes, state: Bytes, groups: Bytes, row_bytes: int, sum_bytes: int, is_new: bool) -> None:
     """Sets the first `sum_bytes` of each row of `state` from `groups`. If `is_new`, it first encodes them there."""
-    codes = np.empty(_GROUP_SIZE, np.uint8)
     position = 0
     for start in range(0, len(state), row_bytes):
         parent_row = parent[start : start + sum_bytes].view(np.float32)
@@ -66,7 +57,7 @@ def _advance_rows(parent: Bytes, state: Bytes, groups: Bytes, row_bytes: int, su
             group = groups[position : position + _GROUP_BYTES]
             previous, values = parent_row[first : first + _GROUP_SIZE], row[first : first + _GROUP_SIZE]
             if is_new:
-                _encode_group(group, previous, values, codes)
+                _encode_group(group, previous, values)
             _decode_group(group, previous, values)
             position += _GROUP_BYTES
 

@@ -3,12 +3,14 @@
 Yin et al., Byzantine-Robust Distributed Learning: Towards Optimal Statistical Rates (arXiv:1803.01498).
 """
 
+from __future__ import annotations
+
 import numpy as np
 
-from pullpush.algorithm.kernels import Floats
+from pullpush.algorithm.kernels import Floats, Matrix, compile_block_function, compile_kernel
 from pullpush.algorithm.rules.mean import MeanRule
 
-_CHUNK_VALUES = 1 << 17
+_TILE_WIDTH = 64
 
 
 class TrimmedMeanRule(MeanRule):
@@ -27,13 +29,54 @@ class MedianRule(TrimmedMeanRule):
         return compute_trimmed_mean(rows, len(rows))
 
 
+@compile_block_function
+def _find_threshold(column: Floats, sign: np.float32, trim_count: int) -> tuple[np.float32, int]:
+    """Returns a threshold on `sign` x `column` that only the `trim_count` lowest values can be below, and how many are.
+
+    It bisects the bits of the threshold, since counting vectorizes better than sorting.
+    """
+    key, threshold, below_count = 0, np.float32(-np.inf), 0
+    for bit in range(31, -1, -1):
+        candidate_key = key | 1 << bit
+        candidate = np.uint32(candidate_key ^ (1 << 31 if candidate_key >> 31 else -1)).view(np.float32)
+        count = np.int32(0)
+        for i in range(len(column)):
+            count = np.int32(count + np.int32(sign * column[i] < candidate))
+        if count <= trim_count:
+            key, threshold, below_count = candidate_key, candidate, int(count)
+            if count == trim_count:
+                break
+    return threshold, below_count
+
+
+@compile_kernel()
+def _average_columns(rows: Matrix, trim_count: int, means: Floats) -> None:
+    columns = np.empty((_TILE_WIDTH, len(rows) + 16), np.float32)  # Strides of a power of two would share cache sets.
+    lows, highs, totals = np.empty(_TILE_WIDTH, np.float32), np.empty(_TILE_WIDTH, np.float32), np.empty(_TILE_WIDTH)
+    for first in range(0, len(means), _TILE_WIDTH):
+        width = min(_TILE_WIDTH, len(means) - first)
+        for i in range(len(rows)):
+            row = rows[i, first:]
+            for j in range(width):
+                columns[j, i] = row[j]
+        for j in range(width):
+            low, below_count = _find_threshold(columns[j, : len(rows)], np.float32(1), trim_count)
+            high, above_count = _find_threshold(columns[j, : len(rows)], np.float32(-1), trim_count)
+            lows[j], highs[j] = low, -high
+            totals[j] = (below_count - trim_count) * np.float64(low) - (above_count - trim_count) * np.float64(high)
+        for i in range(len(rows)):
+            row = rows[i, first:]
+            for j in range(width):
+                totals[j] += row[j] if (lows[j] <= row[j]) & (row[j] <= highs[j]) else np.float32(0)
+        for j in range(width):
+            means[first + j] = totals[j] / (len(rows) - 2 * trim_count)
+
+
 def compute_trimmed_mean(rows: Floats, trim_count: int) -> Floats:
-    """Returns each column's mean without its `trim_count` lowest and highest values. Full trimming gives the median."""
-    trim_count = min(trim_count, (len(rows) - 1) // 2)
-    result = np.empty(rows.shape[1], np.float32)
-    width = max(_CHUNK_VALUES // len(rows), 1)
-    for first in range(0, len(result), width):
-        columns = rows[:, first : first + width].T.copy()
-        columns.sort(axis=1)
-        result[first : first + width] = columns[:, trim_count : len(rows) - trim_count].mean(axis=1)
-    return result
+    """Returns each column's mean without its `trim_count` lowest and highest values. Full trimming gives the median.
+
+    The magnitudes must be below 1e38.
+    """
+    means = np.empty(rows.shape[1], np.float32)
+    _average_columns(np.require(rows, np.float32, ("C", "W")), min(trim_count, (len(rows) - 1) // 2), means)
+    return means

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
-from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays, multiply_sparse
 from pullpush.algorithm.rules.bias_regression import compute_residuals
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
@@ -69,7 +69,7 @@ def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, 
     members[np.arange(len(seeds)), seeds] = 1
     for iteration in range(_POWER_ITERATION_COUNT + 1):
         coefficients = members * scales
-        products = multiply_arrays(coefficients - coefficients.sum(axis=1, keepdims=True) * shares, gram)
+        products = multiply_sparse(coefficients, gram) - coefficients.sum(axis=1, keepdims=True) * center
         products = (products - multiply_arrays(products, shares)[:, None]) * scales
         if iteration < _POWER_ITERATION_COUNT:
             members[:] = _select_largest(products, group_size)

@@ -89,7 +89,7 @@ class AggregationRule(ABC):
 
     @staticmethod
     def list_sums(stored: Floats) -> list[Floats]:
-        """Returns views of the tables in a state whose change in a round the leader may round by a tenth.
+        """Returns views of the tables in a state whose change in a round the leader may round to 8 bits.
 
         The length of their rows must be a multiple of 32.
         """
