@@ -141,6 +141,7 @@ def main(
     relay: bool = typer.Option(False, help="Workers share their downloads, and some are hostile relays."),
     default_settings: bool = typer.Option(False, help="The default outer step and drift gain, not a large run's."),
     local_steps: int = typer.Option(10, help="The default settings have an outer momentum from 21 on."),
+    retention: bool = typer.Option(False, help="The replicas delete the rounds that an archive has verified."),
     output_directory: Path = Path("runs/faults"),
     seed: int | None = typer.Option(None, hidden=True),
 ):
@@ -152,6 +153,7 @@ def main(
             "use_default_settings": default_settings,
             "local_steps": local_steps,
             "download_bits": download_bits,
+            "has_retention": retention,
             "relay": relay or None,
         }
         sizes = UNEQUAL_SHARD_SIZES if unequal_shards else ()

@@ -22,4 +22,4 @@ The disks are rented, and a night is 73 GB. `archive` wrote only to a directory,
 - **`--initial-model` downloads to a path that depends only on the URL.** A repeated `run` compares that path and its hash, so resumption needed no change.
 - **Parents are created only after a write has failed.** s3fs checks the bucket in `makedirs`, for which an upload-only user has no permission.
 
-Retention, which deletes archived rounds from the replicas, is not built.
+[Retention](retention.md) deletes archived rounds from the replicas.

@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 from harness.faults.checker import Evidence
-from harness.faults.cluster_processes import SERVER_ROLES, ClusterProcesses
-from harness.faults.disk import list_stored_rounds, summarize_disk
+from harness.faults.cluster_processes import SERVER_ROLES, SITES, ClusterProcesses
+from harness.faults.disk import list_stored_rounds, read_retention, summarize_disk
 from harness.faults.history import (
     Answered,
     CopiesReported,
@@ -43,8 +43,10 @@ def set_benchmark_environment():
 class FaultCluster(ClusterProcesses):
     """Follows the history that the workers and readers record."""
 
-    def __init__(self, directory, **options):
+    def __init__(self, directory, *, has_retention=False, **options):
         super().__init__(directory, **options)
+        if has_retention:
+            self.create_process("retainer-0", SITES[-1])
         self.events = []
         self.head_round = -1
         self.status = None
@@ -337,8 +339,13 @@ class FaultCluster(ClusterProcesses):
         self.wait_until(is_one_cluster, "every etcd member votes in the same cluster")
 
     def wait_for_repairs(self):
+        def is_repaired(path, content):
+            with contextlib.suppress(FileNotFoundError):
+                return path.read_bytes() == content
+            return path.suffix != ".record" and int(path.name[:8]) in read_retention(path.parents[1])[0]
+
         for path, content in self.damaged_files.items():
-            self.wait_until(lambda: path.exists() and path.read_bytes() == content, f"{path} is repaired")  # noqa: B023
+            self.wait_until(functools.partial(is_repaired, path, content), f"{path} is repaired")
         self.damaged_files = {}
 
     def wait_until_healthy(self):

@@ -69,18 +69,36 @@ def damage_file(path, damage, generator):
         path.unlink()
 
 
+def read_retention(directory):
+    """Returns the rounds that a replica has deleted, and the `rounds` directory of their archive."""
+    retention = json.loads(read_checked(directory / "retention") or "{}")
+    rounds = {number for first, last in retention.get("deleted_rounds", ()) for number in range(first, last + 1)}
+    return rounds, Path(retention.get("archive", ""), "rounds")
+
+
+def locate_payload(directory, name):
+    """Returns the path of an aggregate or a snapshot part. A deleted round counts only while its archive has it."""
+    if (path := directory / "rounds" / name).exists():
+        return path
+    deleted_rounds, archive = read_retention(directory)
+    return archive / name if int(name[:8]) in deleted_rounds else path
+
+
 def list_holders(directory, commit):
     """Returns the replicas in `directory` that hold the files of a round, whether or not they are members."""
     payload = "aggregate" if commit.round else "snapshot0"
-    names = [f"{commit.round:08}.record", f"{commit.round:08}.{commit.attempt}.{payload}"]
-    directories = sorted(directory.iterdir())
-    return tuple(path.name for path in directories if all((path / "rounds" / name).exists() for name in names))
+    record, payload = f"{commit.round:08}.record", f"{commit.round:08}.{commit.attempt}.{payload}"
+    directories = [path for path in sorted(directory.iterdir()) if (path / "rounds" / record).exists()]
+    return tuple(path.name for path in directories if locate_payload(path, payload).exists())
 
 
 def list_stored_rounds(directory):
     """Returns the rounds with a record and an aggregate or, for round 0, a snapshot. It reads only the files' names."""
     names = [path.name for path in directory.glob("rounds/*")]
     recorded = {int(name[:8]) for name in names if name.endswith(".record")}
+    deleted_rounds, archive = read_retention(directory)
+    if deleted_rounds:
+        names += [path.name for path in archive.glob("*.aggregate") if int(path.name[:8]) in deleted_rounds]
     return recorded & {
         int(name[:8]) for name in names if name.endswith(".aggregate" if int(name[:8]) else ".snapshot0")
     }
@@ -235,7 +253,7 @@ def summarize_disk(directory, worker_count):
             previous_replicas=tuple(record.get("previous_replicas", ())),
         )
         if number:
-            aggregate = path.with_name(f"{prefix}.aggregate")
+            aggregate = locate_payload(directory, f"{prefix}.aggregate")
             if not (aggregate.exists() and replay.decode_aggregate(aggregate.read_bytes(), commit["aggregate_hashes"])):
                 summary.damaged_files.append(aggregate.name)
                 continue
@@ -248,7 +266,7 @@ def summarize_disk(directory, worker_count):
             model = replay.get_model()
             stored.replayed_hash = marks.hash_model(model)
             stored.probe = marks.get_probe(model) if worker_count else None
-            _check_snapshots(summary, path.with_name(f"{prefix}.snapshot"), replay, number)
+            _check_snapshots(summary, directory, f"{prefix}.snapshot", replay, number)
         summary.rounds.append(stored)
         summary.position = max(summary.position, stored.membership.position)
     return summary
@@ -262,8 +280,8 @@ def _decode_update(stored, update, worker_count, *, is_precise):
             stored.average = marks.measure_average(update, worker_count, stored.round, stored.marks)
 
 
-def _check_snapshots(summary, prefix, replay, round_number):
-    paths = [prefix.with_name(f"{prefix.name}{index}") for index in range(len(replay.slices) + 1)]
+def _check_snapshots(summary, directory, prefix, replay, round_number):
+    paths = [locate_payload(directory, f"{prefix}{index}") for index in range(len(replay.slices) + 1)]
     if round_number and not any(path.exists() for path in paths):
         return
     for path, expected in zip(paths, replay.get_snapshot_parts(round_number), strict=True):

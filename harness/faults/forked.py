@@ -122,6 +122,8 @@ def _run_process(launch, control, link, relay, memory_file_path):
         workload.run_reader(config, history_directory, launch.name, READ_INTERVAL_SECONDS)
     elif role == "archiver":
         workload.run_archiver(config)
+    elif role == "retainer":
+        workload.run_retainer(config)
     else:
         os.environ[DESCRIPTOR_VARIABLE] = str(os.open(memory_file_path, os.O_RDWR))
         run_server(Config.load(launch.cluster_file), launch.name)

@@ -143,6 +143,12 @@ def run_archiver(config):
             return
 
 
+def run_retainer(config):
+    """Follows the run into `retained` in the operator's directory, and has the replicas delete all that they may."""
+    with Client(config.path, timeout_seconds=5) as client:
+        client.archive(config.resolve_path("operator", "retained").resolve(), follow=True, keep_rounds=1)
+
+
 def run_reader(config, history_directory, name, interval_seconds):
     """Polls the head, the status and the membership, follows the commits, and rereads models, to the final round."""
     recorder = Recorder(history_directory, name)

@@ -21,6 +21,10 @@ class IntegrityError(PullPushError):
     """Stored or received data does not match its hash or its parent."""
 
 
+class SupersededError(UnavailableError):
+    """A download failed, and its round is old enough to be deleted. A newer snapshot replaces it."""
+
+
 class RunFailedError(PullPushError):
     """The run cannot continue, for example because training diverged. Committed rounds are intact."""
 

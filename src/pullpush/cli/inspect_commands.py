@@ -113,10 +113,13 @@ def verify(
         *_, record = track(
             client.verify(last_round), "Verifying", total, console=console, transient=True, disable=is_quiet
         )
-        source = client.find_external_source()
+        source, archive = client.find_external_source(), client.get_used_archive()
     fields = {"source": source} if source else {}
     location = "on the servers" if source == "servers" else f"in {source}"
     remark = f" {location}, since {run} does not store them" if source else ""
+    if archive:
+        fields["archive"] = archive
+        remark += f", with the deleted rounds from {archive}"
     _print_commit(as_json, record, f"Verified rounds 0 to {record.round}{remark}", **fields)
 
 
@@ -124,6 +127,9 @@ def archive(
     run: RunLocation,
     directory: Annotated[str, typer.Argument(metavar="DIRECTORY|URL", help="A new one, or an earlier archive.")],
     follow: Annotated[bool, typer.Option("--follow", "-f", help="Copy each new round until the run ends.")] = False,
+    keep_rounds: Annotated[
+        int | None, typer.Option(min=1, help="Delete verified rounds from the replicas, except this many at the end.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Copy every committed round to a directory or a URL, from which it can be read with no server up."""
@@ -132,7 +138,8 @@ def archive(
 
     location = parse_location(directory)
     with _open_run(run) as (client, files), _explain_write_errors(location):
-        record = client.archive(location, follow=follow, wait_for_evaluations=Gate(client, files).wait_for_verdict)
+        wait = Gate(client, files).wait_for_verdict
+        record = client.archive(location, follow=follow, keep_rounds=keep_rounds, wait_for_evaluations=wait)
     _print_commit(as_json, record, f"Archived rounds 0 to {record.round} in {location}", path=str(location))
 
 

@@ -84,6 +84,10 @@ class Client:
         """Returns what `verify` reads if the given directory does not store the rounds: "servers", or a directory."""
         return find_external_source(self._reader)
 
+    def get_used_archive(self) -> str | None:
+        """Returns the archive from which this client has read a round that the replicas have deleted, if it has."""
+        return self._reader.deleted.used_archive
+
     def close(self) -> None:
         """Closes the connections."""
         self._reader.close()
@@ -215,7 +219,8 @@ class Client:
             if self.config and self.config.is_single_host:
                 records = records[: find_last_majority_round(stores) + 1]
         slicing = self._models.get_state().slicing
-        yield from verify_rounds(self._reader.run_read, slicing, records, stores, is_archive=not self.config)
+        run_read, deleted = self._reader.run_read, self._reader.deleted
+        yield from verify_rounds(run_read, slicing, records, stores, is_archive=not self.config, deleted=deleted)
         if last_round is not None and last_round != records[-1].round:
             raise (IntegrityError if last_round > records[-1].round else ConfigError)(
                 f"the rounds of {self._reader.location} end at round {records[-1].round}, expected {last_round}"
@@ -250,21 +255,27 @@ class Client:
         directory: str | PathLike[str] | RemoteLocation,
         *,
         follow: bool = False,
+        keep_rounds: int | None = None,
         wait_for_evaluations: Callable[[Record], object] = lambda record: None,
     ) -> Record:
         """Copies the run to a directory or a URL, or extends and repairs an earlier copy. Returns the last record.
 
         With `follow`, it waits through outages and copies each later round. It then calls `wait_for_evaluations` with
         the final record before the last copy, or raises RunFailedError once a failed run is copied.
+
+        With `keep_rounds`, the replicas delete the rounds that the copy has verified, except at least that many at the
+        end. It bounds their disks' use. It is off since the copy then holds the only files: see journal/retention.md.
         """
+        if keep_rounds is not None and (operator.index(keep_rounds) < 1 or not self.config):
+            raise ConfigError(f"keep_rounds must be at least 1, and needs a run's cluster file; got {keep_rounds}")
         location = parse_location(directory)
         if not (follow and self.config):  # Before a directory is created.
             record, _ = self._reader.find_last_committed()
             if not self.config:
                 check_archive_end(self._reader.stores[0], record)
         with open_destination(self._reader, location) as store:
-            archiver = Archiver(self, self._reader, self._models, store)
-            return archiver.follow_run(wait_for_evaluations) if follow and self.config else archiver.copy_run()
+            archiver = Archiver(self, self._reader, self._models, store, keep_rounds)
+            return archiver.follow_run(wait_for_evaluations) if follow and self.config else archiver.copy_once()
 
     def get_revocations(self) -> set[str | int]:
         """Returns the revoked hosts that this machine's files and the replicas that answer hold, in a record or not.

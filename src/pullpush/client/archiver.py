@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from pullpush.client.model_loader import ModelLoader
 from pullpush.client.reader import RunReader
+from pullpush.client.round_deletion import RoundDeleter
 from pullpush.config import CLUSTER_FILE_NAME
 from pullpush.errors import ConfigError, IntegrityError, RunFailedError, UnavailableError
 from pullpush.protocol.records import Record
@@ -43,11 +44,15 @@ def open_destination(reader: RunReader, location: Location) -> Iterator[Store]:
 class Archiver:
     """Copies one run to one store, once or until the run ends."""
 
-    def __init__(self, client: Client, reader: RunReader, models: ModelLoader, store: Store) -> None:
+    def __init__(
+        self, client: Client, reader: RunReader, models: ModelLoader, store: Store, kept_round_count: int | None
+    ) -> None:
         self._client = client
         self._reader = reader
         self._models = models
         self._store = store
+        self._deleter = RoundDeleter(reader, store, kept_round_count) if kept_round_count else None
+        self._deletion_problem: str | None = None
         self._records: list[Record] = []
         """Those that `copy_run` has copied."""
 
@@ -73,12 +78,23 @@ class Archiver:
         self._records = records
         return records[-1]
 
+    def copy_once(self) -> Record:
+        """Returns the result of `copy_run`, after any deletion on the replicas."""
+        record = self.copy_run()
+        self._delete_rounds()
+        return record
+
+    def _delete_rounds(self) -> None:
+        if self._deleter:
+            self._deleter.delete_rounds(self._models.get_state().slicing, self._records)
+
     def follow_run(self, wait_for_evaluations: Callable[[Record], object]) -> Record:
         """Repeats `copy_run` until the run ends. Raises RunFailedError once a failed run is copied."""
         try:
             while next(self._client.follow_commits(len(self._records)), None):
                 if self._copy_through_outages().commit.is_final:
                     break
+                self._try_deletion()
                 time.sleep(_PAUSE_SECONDS)
         except RunFailedError:
             if self._records:  # A revocation may follow the last round.
@@ -86,6 +102,17 @@ class Archiver:
             raise
         wait_for_evaluations(self._records[-1])
         return self._copy_through_outages()
+
+    def _try_deletion(self) -> None:
+        """An outage must not delay the next copy. A damaged archive raises IntegrityError."""
+        try:
+            self._delete_rounds()
+        except UnavailableError as error:
+            if isinstance(error, IntegrityError):
+                raise
+            if str(error) != self._deletion_problem:
+                self._deletion_problem = str(error)
+                _logger.warning("The replicas keep the archived rounds for now: %s", error)
 
     def _copy_through_outages(self) -> Record:
         last_message = None

@@ -8,6 +8,7 @@ from pullpush.client.reader import RunReader
 from pullpush.errors import UnavailableError
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.protocol.round_copies import HeldRounds, RoundCopies, describe_rounds
+from pullpush.storage.retention import merge_retentions, read_retention
 from pullpush.storage.sources import NoIntactCopyError
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
@@ -19,9 +20,10 @@ def check_copies(reader: RunReader, slicing: Slicing) -> None:
     head, _ = reader.find_last_committed()
     if reader.is_reading_directories:
         assert reader.config is not None
+        deleted = merge_retentions(map(read_retention, reader.stores)).list_rounds()
         held = {  # The snapshot of either of the last two rounds may be pending, and can be replayed.
             store.directory.name: HeldRounds(
-                store.find_last_round(), store.find_missing_rounds(slicing, store.find_last_round() - 2)
+                store.find_last_round(), store.find_missing_rounds(slicing, store.find_last_round() - 2) - deleted
             )
             for store in reader.stores
             if store.rounds_directory.is_dir()

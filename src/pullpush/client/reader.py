@@ -12,6 +12,7 @@ from pullpush.concurrency import RETRY_SECONDS, LoopThread, race, start_task
 from pullpush.config import Config
 from pullpush.errors import ConfigError, UnavailableError
 from pullpush.protocol.records import Record, RoundTimings
+from pullpush.protocol.retention import Retention
 from pullpush.storage.archive import check_archive_index, check_descent_from_index
 from pullpush.storage.data_origin import has_foreign_data
 from pullpush.storage.directory_source import DirectorySource
@@ -27,6 +28,7 @@ from pullpush.storage.record_chain import RecordChain
 from pullpush.storage.remote_files import Location, RemoteLocation
 from pullpush.storage.remote_store import RemoteStore
 from pullpush.storage.replica_source import STATUS_TIMEOUT_SECONDS, ReplicaSource
+from pullpush.storage.retention import DeletedRounds, RetainedSource, read_retention
 from pullpush.storage.sources import NoIntactCopyError, Source
 from pullpush.storage.store import Store
 from pullpush.transport.client import Transport
@@ -53,6 +55,7 @@ class RunReader:
         self._source: Source = DirectorySource(self.stores)
         self._head: Record | None = None
         self._chain = RecordChain()
+        self.deleted = DeletedRounds(self._read_retentions)
         self._thread = LoopThread()
         try:
             self._thread.run(self._connect())
@@ -82,6 +85,7 @@ class RunReader:
     def close(self) -> None:
         """Closes the connections."""
         self._thread.close(self._transport.close if self._transport else None)
+        self.deleted.close()
         if self.remote_store:
             self.remote_store.close()
 
@@ -101,9 +105,9 @@ class RunReader:
     def get_timings(self) -> list[RoundTimings]:
         """Returns the timings that the current source has, in round order and without duplicates."""
 
-        async def read_timings(source: Source) -> list[RoundTimings]:
-            if isinstance(source, ReplicaSource):
-                return await source.read_timings()
+        async def read_timings(_: Source) -> list[RoundTimings]:
+            if isinstance(self._source, ReplicaSource):
+                return await self._source.read_timings()
             return [timings for store in self.stores for timings in store.read_timings()]
 
         if self._head and self._head.generation:
@@ -120,6 +124,11 @@ class RunReader:
         records = await source.read_records(first, last)
         await self._chain.accept_records(source, records)
         return records
+
+    async def _read_retentions(self) -> list[Retention]:
+        if isinstance(self._source, ReplicaSource):
+            return [status.retention for status in (await self.replicas.read_view()).valid.values()]
+        return list(map(read_retention, self.stores))
 
     async def _connect(self) -> None:
         if config := self.config:
@@ -141,10 +150,11 @@ class RunReader:
         """Retries `read` until the timeout. With `refresh`, the head and the source are selected again in between."""
         deadline = time.monotonic() + self._timeout_seconds
         while True:
+            source = RetainedSource(self._source, self.deleted)
             try:
                 if refresh and isinstance(self._source, ReplicaSource):
-                    return self._thread.run(race(read(self._source), self._detect_outage(deadline)))
-                return self._thread.run(read(self._source))
+                    return self._thread.run(race(read(source), self._detect_outage(deadline)))
+                return self._thread.run(read(source))
             except UnavailableError as error:
                 if isinstance(error, NoIntactCopyError) or time.monotonic() > deadline or not self.config:
                     raise

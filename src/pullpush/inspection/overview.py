@@ -19,9 +19,11 @@ from pullpush.inspection.server_health import ServerHealth, probe_servers
 from pullpush.protocol.audit import AuditStatus
 from pullpush.protocol.messages import RunStatus
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.retention import Retention
 from pullpush.protocol.round_copies import RoundCopies
 from pullpush.protocol.training_metrics import MetricSummary
 from pullpush.storage.failure_file import read_failure_file
+from pullpush.storage.retention import merge_retentions
 
 STATES = ("starting", "collecting", "paused", "committing", "finished", "failed", "no-leader", "archived")
 _MIN_FREE_BYTES = 2**20
@@ -72,6 +74,7 @@ class Overview(Struct, kw_only=True):
     removed_replicas: list[str] = []
     """Those of `replicas` that the cluster file lacks, and that the newest round still counts."""
     copy_problem: str | None = None
+    retention: Retention | None = None
     """Which earlier rounds are not on a majority of the replicas that answer."""
     left_out_workers: list[LeftOutWorker] = []
     low_tensor_trusts: dict[int, float] = {}
@@ -194,6 +197,9 @@ def _add_server_states(overview: Overview, client: Client, config: Config) -> Re
             round_number = replica.head.round if replica.head else None
             overview.replicas[name] = ReplicaOverview(round_number, replica.free_bytes, problem, replica.is_loaded)
     answered = {name: status for name, status in statuses.items() if status}
-    overview.copy_problem = RoundCopies.from_view(ReplicaView(config, answered)).describe_problem()
+    answered_view = ReplicaView(config, answered)
+    overview.copy_problem = RoundCopies.from_view(answered_view).describe_problem()
+    retention = merge_retentions(status.retention for status in answered_view.valid.values())
+    overview.retention = retention if retention.deleted_rounds else None
     overview.servers = {name: name not in unreachable for name in (*config.servers, *overview.removed_replicas)}
     return view

@@ -7,6 +7,7 @@ from datetime import UTC, datetime, timedelta
 from pullpush.inspection.audits import format_indices, list_audit_rows
 from pullpush.inspection.overview import Overview
 from pullpush.inspection.run_statistics import describe_left_out_workers
+from pullpush.protocol.round_copies import describe_rounds
 
 _MAX_HOST_COUNT = 20
 
@@ -67,6 +68,8 @@ def format_overview(overview: Overview) -> str:
             rows.append(("Replica", f"{name}: {', '.join(details)}"))
     if names := ", ".join(overview.removed_replicas):
         rows.append(("Warning", f"the run still counts {names}, since only commits change its replicas; keep it up"))
+    if retention := overview.retention:
+        rows.append(("Deleted", f"{describe_rounds(retention.list_rounds())}, in the archive {retention.archive}"))
     if overview.copy_problem:
         rows.append(("Warning", overview.copy_problem))
     if leader and leader.membership_problem:

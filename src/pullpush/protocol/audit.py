@@ -118,5 +118,7 @@ class AuditStatus(Struct, frozen=True, kw_only=True):
     """Those that have no weight until an audit passes."""
     unaudited_workers: list[int] = []
     """Those whose shard has had no auditor for so long that the run is degraded."""
+    auditable_rounds: list[int] = []
+    """Those up to the head that an audit can still replay."""
     verified_rounds: list[int] = []
     """By worker index: its newest round that passed an audit, or 0."""

@@ -12,6 +12,7 @@ from pullpush.protocol.class_list import ClassList
 from pullpush.protocol.log_id import NO_LOG_ID, LogId
 from pullpush.protocol.membership import NO_BALLOT, AcceptedMembership, Ballot, Membership
 from pullpush.protocol.records import NO_RESUMPTION, AttemptId, Commit, Manifest, Record, Resumption
+from pullpush.protocol.retention import NO_RETENTION, Retention
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.training_metrics import MetricValues
@@ -305,6 +306,8 @@ class ReplicaStatus(Struct, frozen=True):
     """False until it has read its disk. Until then, a `head` of None does not mean that the disk is empty."""
     missing_rounds: tuple[tuple[int, int], ...] = ()
     """The first and the last round of each range up to `head` whose aggregates or snapshots it has yet to copy."""
+    retention: Retention = NO_RETENTION
+    """The rounds that it has deleted. They are not in `missing_rounds`."""
     is_diverged: bool = False
     """Whether it holds rounds that the run did not continue from. It then takes no part until it is emptied."""
     is_resumed: bool = False

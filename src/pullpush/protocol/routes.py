@@ -25,6 +25,7 @@ from pullpush.protocol.messages import (
 )
 from pullpush.protocol.records import AttemptId, Record, Resumption, RoundTimings
 from pullpush.protocol.relay import RelayMember, RelayRequest
+from pullpush.protocol.retention import Retention
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import ServerList
 from pullpush.protocol.server_probes import ProbeOrder, ProbeResult, ServerFindings, WorkerTraffic
@@ -135,6 +136,7 @@ ADD_TIMINGS = MessageRoute[RoundTimings, bool]("add-timings", _COORDINATOR)
 HOLD_HEAD = MessageRoute[Resumption, int]("hold-head", _OPERATOR)
 RELEASE_HEAD = MessageRoute[Resumption, bool]("release-head", _OPERATOR)
 RESUME = MessageRoute[Resumption, bool]("resume", _OPERATOR)
+RETAIN = MessageRoute[Retention, bool]("retain", _OPERATOR)
 REPLICA_STATUS = MessageRoute[int | None, ReplicaStatus]("status", _READERS)
 LOG_OUTAGE = MessageRoute[None, ReplicaStatus]("log-outage", _READERS)
 RECORDS = MessageRoute[tuple[int, int], list[Record]]("records", _READERS)

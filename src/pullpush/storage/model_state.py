@@ -123,6 +123,13 @@ class Slicing:
         """Returns the newest round with a snapshot that is not after `round_number`."""
         return round_number - round_number % self.manifest.snapshot_interval
 
+    def get_deletion_limit(self, head_round: int) -> int:
+        """Returns the round before which replicas may delete rounds: that of the second newest snapshot.
+
+        The newest one may not be on a disk yet, and a joiner may still be loading the one before.
+        """
+        return self.get_snapshot_round(max(head_round - self.manifest.snapshot_interval, 0))
+
     def list_snapshot_parts(self, snapshot_round: int) -> list[tuple[int, int]]:
         """Returns the (round, index) of each part of a snapshot. Constants are stored once, in round 0."""
         constants = [(0, self.constant_index)] if self.layout.constant_size else []

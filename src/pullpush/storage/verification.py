@@ -13,18 +13,29 @@ from pullpush.storage.archive import INDEX_FILE_NAME
 from pullpush.storage.blocking_read import ReadRunner
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.storage.retention import DeletedRounds, RetainedSource
 from pullpush.storage.sources import Source
 from pullpush.storage.store import Store
 
 
 def verify_rounds(
-    run_read: ReadRunner, slicing: Slicing, records: Sequence[Record], stores: Sequence[Store], *, is_archive: bool
+    run_read: ReadRunner,
+    slicing: Slicing,
+    records: Sequence[Record],
+    stores: Sequence[Store],
+    *,
+    is_archive: bool,
+    first: int = 0,
+    deleted: DeletedRounds | None = None,
 ) -> Iterator[Record]:
     """Yields each of `records`, a parent chain from round 0, once its quorum, aggregate and snapshot are checked.
 
-    Reads only `stores`, or the source of `run_read` if there are none.
+    Reads only `stores`, or the source of `run_read` if there are none. With `deleted`, the rounds that `stores` have
+    deleted come from their archive. `first` is a round with a snapshot, up to which an earlier call has verified them.
     """
-    local_source = DirectorySource(stores) if stores else None
+    local_source: Source | None = DirectorySource(stores) if stores else None
+    if local_source and deleted:
+        local_source = RetainedSource(local_source, deleted)
     # A replica's directory has an index too if it was restored from an archive.
     is_complete = is_archive and (stores[0].directory / INDEX_FILE_NAME).exists()
     state = ModelState(slicing)
@@ -47,9 +58,9 @@ def verify_rounds(
         read_ahead = aggregates
         return payloads, dict(zip(indices, parts, strict=True))
 
-    run_read(lambda source: (local_source or source).load_snapshot(state, commits[0]))
-    yield records[0]
-    for record in records[1:]:
+    run_read(lambda source: (local_source or source).load_snapshot(state, commits[first], commits[0]))
+    yield records[first]
+    for record in records[first + 1 :]:
         if len(set(record.contributors)) < record.quorum:
             raise IntegrityError(f"round {record.round} has fewer contributors than its quorum of {record.quorum}")
         commit = record.commit

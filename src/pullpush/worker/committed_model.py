@@ -1,12 +1,13 @@
 """A worker's copy of the committed model, which it advances from commit to commit."""
 
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Mapping
 
 from pullpush.algorithm.consensus import ConsensusState
 from pullpush.concurrency import LoopThread
-from pullpush.errors import IntegrityError
+from pullpush.errors import IntegrityError, SupersededError
 from pullpush.protocol import routes
 from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import JoinReply
@@ -38,9 +39,9 @@ class CommittedModel:
         """Loads the last commit of `reply`. If `tensors` are the model of round 0, that need not be downloaded."""
         self.state.load_tensors(tensors)
         if reply.commits[0].round == 0 and self.state.compute_hash() == reply.first_commit.model_hash:
-            self._replay_commits(reply.commits)
-        else:
-            self._load_snapshot(reply)
+            with contextlib.suppress(SupersededError):
+                return self._replay_commits(reply.commits)
+        self._load_snapshot(reply)
 
     def advance_to(self, head: Commit, is_included: bool = False) -> None:
         """Advances to `head` or a later commit. Raises IntegrityError if that does not descend from `commit`.
@@ -57,6 +58,10 @@ class CommittedModel:
             is_included = False
         try:
             self._replay_commits(commits, is_included)
+        except SupersededError:
+            if is_included:  # It may have absorbed some slices.
+                self._consensus.reset()
+            self._load_snapshot(self._thread.run(self._connection.join_run(current.id)))
         except IntegrityError as error:
             if error is self._connection.error:  # The run left this history, so the download was not at fault.
                 raise
@@ -65,6 +70,12 @@ class CommittedModel:
             self._load_snapshot(self._thread.run(self._connection.join_run(current.id)))
 
     def _load_snapshot(self, reply: JoinReply) -> None:
+        while True:
+            with contextlib.suppress(SupersededError):
+                return self._download_snapshot(reply)
+            reply = self._thread.run(self._connection.join_run(reply.commits[-1].id))
+
+    def _download_snapshot(self, reply: JoinReply) -> None:
         commits = {0: reply.first_commit, reply.commits[0].round: reply.commits[0]}
         parts = self.state.slicing.list_snapshot_parts(reply.commits[0].round)
         downloads = deque(

@@ -9,7 +9,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race, start_task
-from pullpush.errors import UnavailableError
+from pullpush.errors import SupersededError, UnavailableError
 from pullpush.protocol import routes
 from pullpush.protocol.records import AttemptId, Commit
 from pullpush.protocol.routes import Route
@@ -83,6 +83,9 @@ class Downloader:
                     return await race(await_prefetch(prefetch), abort_if_lost(name))
                 return await race(self._fetch_blob(name, path), abort_if_lost(name))
             failure_count += 1
+            head_round = connection.announcement.head.round if connection.announcement else 0
+            if 0 < commit.round < self._slicing.get_deletion_limit(head_round):
+                raise SupersededError(f"round {commit.round} is not served, and the head is round {head_round}")
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _fetch_blob(self, name: str, path: str) -> Bytes:

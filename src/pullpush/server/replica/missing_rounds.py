@@ -30,6 +30,11 @@ class MissingRounds:
         self.rounds.update(rounds)
         self._ranges = None
 
+    def discard_rounds(self, rounds: Iterable[int]) -> None:
+        """Call for deleted rounds. The scrub repairs any of their records."""
+        self.rounds.difference_update(rounds)
+        self._ranges = None
+
     def get_ranges(self) -> tuple[tuple[int, int], ...]:
         """Returns the value of `ReplicaStatus.missing_rounds`."""
         if self._ranges is None:

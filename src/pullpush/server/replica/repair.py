@@ -13,6 +13,7 @@ from pullpush.concurrency import TRANSIENT_ERRORS, gather_all
 from pullpush.errors import IntegrityError
 from pullpush.protocol import routes
 from pullpush.protocol.records import Commit, Record
+from pullpush.protocol.retention import NO_RETENTION
 from pullpush.storage.directory_source import DirectorySource
 from pullpush.storage.model_state import Slicing
 from pullpush.storage.replica_source import ReplicaSource
@@ -46,6 +47,12 @@ class RepairingSource(Source):
         self._get_head = get_head
         self._peers = peers
         self.local = DirectorySource([store])
+        self.retention = NO_RETENTION
+        """Only the records of its rounds are verified and repaired."""
+
+    def _check_retained(self, commit: Commit) -> None:
+        if commit.round in self.retention:
+            raise IntegrityError(self.retention.describe_round(commit.round))
 
     async def read_records(self, first: int, last: int) -> list[Record]:
         try:
@@ -94,6 +101,7 @@ class RepairingSource(Source):
     async def read_aggregate(self, slicing: Slicing, commit: Commit) -> list[Bytes]:
         with contextlib.suppress(IntegrityError):
             return await self.local.read_aggregate(slicing, commit)
+        self._check_retained(commit)
         payloads = await self._peers.read_aggregate(slicing, commit)
         with contextlib.suppress(*self._ignored_write_errors):
             await asyncio.to_thread(self._store.write_aggregate, commit.round, commit.attempt, payloads)
@@ -107,6 +115,7 @@ class RepairingSource(Source):
     async def read_snapshot_part(self, commit: Commit, index: int) -> Bytes:
         with contextlib.suppress(IntegrityError):
             return await self.local.read_snapshot_part(commit, index)
+        self._check_retained(commit)
         payload = await self._peers.read_snapshot_part(commit, index)
         with contextlib.suppress(*self._ignored_write_errors):
             await asyncio.to_thread(self._store.write_snapshot_part, commit, index, [payload])
@@ -140,16 +149,19 @@ class RepairingSource(Source):
         byte_count = 0
         store = Store(self._store.directory, bypass_page_cache=True)
         commit = store.read_record(round_number).commit
-        for index in slicing.indices if round_number else ():
-            byte_count += len(store.read_aggregate(slicing, commit, index))
-        for index in slicing.list_stored_parts(round_number):
-            byte_count += len(store.read_snapshot_part(commit, index))
+        if round_number not in self.retention:
+            for index in slicing.indices if round_number else ():
+                byte_count += len(store.read_aggregate(slicing, commit, index))
+            for index in slicing.list_stored_parts(round_number):
+                byte_count += len(store.read_snapshot_part(commit, index))
         max_seconds = time.thread_time() - initial_cpu_seconds + byte_count / _MIN_DISK_BYTES_PER_SECOND
         return min(time.monotonic() - started_at, max_seconds)
 
     async def repair_round(self, slicing: Slicing, round_number: int) -> None:
         """Fetches and stores each file of a round that is missing or damaged."""
         commit = (await self.read_record(round_number)).commit
+        if round_number in self.retention:
+            return
         if round_number:
             await self.read_aggregate(slicing, commit)
         for index in slicing.list_stored_parts(round_number):

@@ -30,6 +30,7 @@ from pullpush.server.replica.follower import Follower
 from pullpush.server.replica.incoming_aggregate import receive_aggregate
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.server.replica.remote_copy import wait_for_remote_copy
+from pullpush.server.replica.retained_rounds import RetainedRounds
 from pullpush.server.replica.state import SYNC_SECONDS, ReplicaState
 from pullpush.server.replica.timings import copy_missing_timings
 from pullpush.server.server_list_route import serve_server_list
@@ -62,6 +63,8 @@ class Replica(Service):
         """The committed round that a leader has named last."""
         self._incarnation = secrets.token_hex(8)
         ReplicaReads(self._chain, self._state.get_status).add_routes(self)
+        self._retained = RetainedRounds(self._chain)
+        self.add_message_route(routes.RETAIN, self._retained.handle_retain)
         serve_evaluations(self, self._store.directory)
         self.add_message_route(routes.REPLICA_STATUS, self._handle_status)
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
@@ -99,6 +102,7 @@ class Replica(Service):
                 self._chain.filter_files.run(),
                 self._watch_directory(),
                 copy_timings,
+                self._retained.follow_peers(peers),
                 watch_log_kind(self, self._log),
             )
 

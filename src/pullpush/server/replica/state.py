@@ -16,7 +16,9 @@ from pullpush.protocol.membership import AcceptedMembership, Ballot, Membership
 from pullpush.protocol.messages import ReplicaStatus, RunFailure
 from pullpush.protocol.records import Record, Resumption
 from pullpush.protocol.replica_view import ReplicaView
+from pullpush.protocol.retention import NO_RETENTION
 from pullpush.protocol.roster import Revocation
+from pullpush.protocol.round_copies import describe_rounds
 from pullpush.server.commit_log.interface import CommitLog
 from pullpush.server.replica.chain import Chain
 from pullpush.server.replica.decisions import OperatorDecisions
@@ -27,6 +29,7 @@ from pullpush.server.replica.membership_register import MembershipRegister
 from pullpush.server.replica.stored_failure import StoredFailure
 from pullpush.server.replica.volatile_state import VolatileState, VolatileStateFile
 from pullpush.storage.replica_source import ReplicaSource
+from pullpush.storage.retention import is_own_history, merge_retentions, read_retention
 from pullpush.storage.store import Store
 from pullpush.transport.service import Service
 
@@ -80,6 +83,7 @@ class ReplicaState:
             free_bytes=shutil.disk_usage(directory).free if directory.is_dir() else 0,
             is_loaded=chain.is_loaded,
             missing_rounds=chain.missing.get_ranges(),
+            retention=chain.source.retention,
             marked_position=self._head_marker.position,
             is_diverged=self.is_diverged,
             is_resumed=self._is_resume_requested and chain.head_round == self.decisions.resumption.last_round,
@@ -113,7 +117,19 @@ class ReplicaState:
 
     async def load_chain(self) -> None:
         """Reads the rounds on the disk."""
-        await self.chain.load()
+        try:
+            await self.chain.load()
+        except UnavailableError as error:
+            deleted = merge_retentions(status.retention for status in (await self.peers.read_view()).valid.values())
+            if not deleted.deleted_rounds:
+                raise
+            raise UnavailableError(
+                f"{error}; the other replicas have deleted {describe_rounds(deleted.list_rounds())}, so copy any "
+                f"damaged file of those from the archive {deleted.archive}"
+            ) from None
+        retention = read_retention(self.chain.store)
+        self.chain.source.retention = retention if is_own_history(self.chain.store, retention) else NO_RETENTION
+        self.chain.missing.discard_rounds(self.chain.source.retention.list_rounds())
         self.register.adopt_directory(self._service.name, self.chain.head)
         self._loaded_at = time.monotonic()
 

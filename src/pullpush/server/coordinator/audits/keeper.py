@@ -212,6 +212,9 @@ class AuditKeeper:
             convicted_workers=self._roster.list_convicted_workers(),
             suspended_workers=np.flatnonzero(is_suspended).tolist(),
             unaudited_workers=list_unaudited_workers(history.state),
+            auditable_rounds=sorted(
+                {entry.header.round for entries in history.ledger.contributions.values() for entry in entries}
+            ),
             verified_rounds=standings.verified_rounds.tolist(),
         )
 
