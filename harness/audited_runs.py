@@ -37,7 +37,7 @@ def _run_command(command):
 
 
 class AuditedRun:
-    """`poll` restarts failed processes, as a launcher does. `script` is a scenario or a command."""
+    """`poll` restarts failed processes, unless they are convicted. `script` is a scenario or a command."""
 
     def __init__(self, cluster, client, script, behaviors):
         self.cluster, self.config, self.client = cluster, cluster.config, client
@@ -63,7 +63,8 @@ class AuditedRun:
         return path.read_text() if path.exists() else ""
 
     def start_process(self, name, function=None, **variables):
-        function, own_variables = function or self._starts[name][0], self._starts[name][1]
+        own_function, own_variables = self._starts.get(name, (None, {}))
+        function = function or own_function
         variables = own_variables | {"OMP_NUM_THREADS": "1"} | variables
         arguments = function, variables, self.config.path.parent / f"{name}.log"
         self.processes[name] = process = self._context.Process(target=_run_function, args=arguments)
@@ -72,8 +73,9 @@ class AuditedRun:
         return process
 
     def poll(self):
+        convicted_hosts = {event.host for event in self.events if event.verdict == "convicted"}
         for name in self._starts:
-            if name not in self.processes or self.processes[name].exitcode:
+            if name not in convicted_hosts and (name not in self.processes or self.processes[name].exitcode):
                 self.start_process(name)
         records = self.client.get_records(len(self.records))
         self.records += records
