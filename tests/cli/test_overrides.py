@@ -18,12 +18,15 @@ DOCUMENT = ClusterFile(
     run=RunSettings(rounds=1), servers=(), workers=tuple(WorkerGroup(host=host, site="a") for host in "xy")
 )
 HOSTS = "--servers", "a=server", "--workers", "a=gpu", "--rounds", 3
+TORCHRUN = "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"
 GPU_SCRIPT = """
 import os, pullpush, torch
 if "TORCHELASTIC_RUN_ID" in os.environ:
     torch.distributed.init_process_group("nccl")
 torch.manual_seed(0)
-torch.cuda.set_device(0)
+torch.cuda.set_device(0 % torch.cuda.device_count())
+assert torch.cuda.is_available()
+torch.randn(1, generator=torch.Generator("cuda"), device="cuda")
 model = torch.nn.Sequential(torch.nn.Linear(3, 2, device="cuda:0"), torch.nn.Linear(2, 1).cuda(), torch.nn.ReLU())
 model.to(torch.device("cuda", 0)).to(0)
 if "TORCHELASTIC_RUN_ID" in os.environ:
@@ -83,7 +86,7 @@ def test_run_trains_with_a_setting_and_resumes_only_with_the_same(tmp_path):
 
 
 @pytest.mark.skipif(torch.cuda.is_available(), reason="the script would use the GPU")
-@pytest.mark.parametrize("wrapper", [[], ["-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]])
+@pytest.mark.parametrize("wrapper", [[], [*TORCHRUN, "--nproc-per-node", "gpu"]])
 def test_init_takes_the_model_of_a_gpu_script_on_the_cpu(tmp_path, wrapper):
     (tmp_path / "train.py").write_text(GPU_SCRIPT)
     run_pullpush("init", tmp_path, *HOSTS, "--", sys.executable, *wrapper, tmp_path / "train.py")

@@ -27,13 +27,12 @@ ModelWriter = Callable[[Config], None]
 """Writes `run.initial_model`."""
 
 _NOTICE_SECONDS = 20.0
-_NO_GPU_PATTERN = re.compile(
-    "not compiled with CUDA|no NVIDIA driver|No CUDA GPUs|_cuda_setDevice|on a CUDA device|have NCCL built in"
-    "|no GPUs found|Cuda is not available|No supported gpu backend|CUDAAccelerator|without ATen_cuda"
-)
+_GPU_DRIVER_PATH = Path("/dev/nvidiactl")
+_GPU_COUNT_PATTERN = re.compile(r"(--nproc[-_]per[-_]node[=\0 ])gpu\b")
+"""In the command's arguments, joined by NUL. torchrun counts the GPUs before any script can import pullpush."""
 _NO_GPU_ADVICE = (
-    "Use a host with a GPU; or a variant of the training command that builds the same model on the CPU; or, with "
-    "`init`, an export as --initial-model and no command"
+    "This host has no GPU, and the command also failed with the CPU in place of one. If that is the cause, use a host "
+    "with a GPU, a command that builds the same model on the CPU, or `init` with an export as --initial-model"
 )
 _PROCESS_GROUP_ADVICE = (
     "it starts a torch.distributed process group, but WORLD_SIZE and RANK describe workers that train independently; "
@@ -158,12 +157,15 @@ def _capture_model(
             if cause := process.read_config_error():
                 problem = f"{problem}: ConfigError: {cause}"
             log_tail = process.read_log_tail()
-            if CPU_VARIABLE in environment:
-                problem = f"{problem}, also with its CUDA tensors on the CPU. {_NO_GPU_ADVICE}"
-            elif _NO_GPU_PATTERN.search(process.read_log_tail(line_count=200)):  # torchrun appends a long summary.
-                print("The script needs a GPU, so its initial model is built on the CPU instead", file=sys.stderr)
-                return _capture_model(config, command, {**environment, CPU_VARIABLE: "1"})
             if "env:// rendezvous" in log_tail:
                 problem = f"{problem}: {_PROCESS_GROUP_ADVICE}"
+            elif exit_code > 0 and not (cause or CPU_VARIABLE in environment or _GPU_DRIVER_PATH.exists()):
+                # No message shows that it needs a GPU: a script that counts them may just divide by zero.
+                cpu_command = _GPU_COUNT_PATTERN.sub(r"\g<1>1", "\0".join(command)).split("\0")
+                with contextlib.suppress(ConfigError):
+                    model = _capture_model(config, cpu_command, {**environment, CPU_VARIABLE: "1"})
+                    print("The script needs a GPU, so its initial model was built on the CPU instead", file=sys.stderr)
+                    return model
+                log_tail = f"{log_tail}\n{_NO_GPU_ADVICE}; {process.log_path} has both outputs"
             raise ConfigError(f"{problem}\n{log_tail}".strip())
         return load_model(path)

@@ -8,10 +8,27 @@ from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
 from torch.overrides import TorchFunctionMode
 
+_CUDA_RESULTS = {
+    "is_available": True,
+    "device_count": 1,
+    "current_device": 0,
+    "get_device_name": "CPU",
+    "get_device_capability": (8, 0),
+    "is_bf16_supported": True,
+    "get_rng_state_all": (),
+    **dict.fromkeys(("set_device", "synchronize", "empty_cache", "set_rng_state_all")),
+}
+"""By function of `torch.cuda`: what it returns on a host with one GPU."""
+
 
 def _replace_device(value: object) -> object:
     is_cuda = isinstance(value, str | torch.device) and str(value).partition(":")[0] == "cuda"
     return "cpu" if is_cuda else value
+
+
+class _CpuGenerator(torch.Generator):
+    def __new__(cls, device: object = None) -> "_CpuGenerator":
+        return super().__new__(cls)
 
 
 class _CpuMode(TorchFunctionMode):
@@ -31,7 +48,9 @@ class _CpuMode(TorchFunctionMode):
 def redirect_cuda() -> None:
     """Lasts for the rest of the process, which ends at the construction of its Worker."""
     _CpuMode().__enter__()  # type: ignore[no-untyped-call]
-    torch.cuda.set_device = lambda device: None
+    for name, result in _CUDA_RESULTS.items():
+        setattr(torch.cuda, name, lambda *_, result=result, **__: result)
+    setattr(torch, "Generator", _CpuGenerator)  # noqa: B010
     torch.serialization.register_package(0, lambda _: None, lambda storage, _: storage)  # For `torch.load`.
     create_group, wrap_module = distributed.init_process_group, DistributedDataParallel.__init__
 
