@@ -123,6 +123,13 @@ def test_systemd_example_has_a_valid_command(name):
     assert str(context.params["cluster_file"]).endswith("/%i/cluster.toml")
 
 
+def test_kubernetes_example_matches_the_schema():
+    validator = pytest.importorskip("kubernetes_validate.utils")
+    resources = validator.resources_from_file(str(ROOT / "examples/deploy/kubernetes.yaml"))
+    kinds = [validator.validate(resource, validator.latest_version(), strict=True) for resource in resources]
+    assert len(kinds) == 5
+
+
 def test_commands_page_names_every_command_and_option():
     text = read_page("commands.md")
     for name, command in typer.main.get_command(app).commands.items():
