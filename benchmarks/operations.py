@@ -5,6 +5,7 @@ python -m benchmarks.operations --parameters 14000 --tensors 6 --rounds 2000
 
 import argparse
 import contextlib
+import os
 import shutil
 import subprocess
 import sys
@@ -20,9 +21,11 @@ from pullpush.launcher.local.local_cluster import LocalCluster
 
 @contextlib.contextmanager
 def measure_seconds(name):
-    started_at = time.monotonic()
+    """The CPU time is that of this process and the commands, without the servers."""
+    started_at, initial_cpu_seconds = time.monotonic(), sum(os.times()[:4])
     yield
-    print(f"{name}_seconds {time.monotonic() - started_at:.2f}", flush=True)
+    cpu_seconds = sum(os.times()[:4]) - initial_cpu_seconds
+    print(f"{name}_seconds {time.monotonic() - started_at:.2f} cpu_seconds {cpu_seconds:.2f}", flush=True)
 
 
 def run_command(*arguments):
@@ -55,11 +58,20 @@ def measure_operations(options, cluster, directory):
                 run_command(command, path)
         with measure_seconds("export_old_round"):
             run_command("export", path, "--round", options.rounds - 1, "--output", directory / "old.safetensors")
+        with measure_seconds("export"):
+            run_command("export", path, "--output", directory / "model.safetensors")
+        for name in ("archive", "archive_again"):
+            with measure_seconds(name):
+                run_command("archive", path, directory / "archive")
+        with measure_seconds("verify_archive"):
+            run_command("verify", directory / "archive")
         cluster.processes["replica-2"].kill()
         shutil.rmtree(cluster.config.get_data_directory("replica-2"))
         with measure_seconds("replica_catch_up"):
             cluster.start()
             wait_for_catch_up(client, "replica-2", options.rounds)
+        with measure_seconds("archive_and_delete"):
+            run_command("archive", path, directory / "archive", "--keep-rounds", 1)
 
 
 def main():
