@@ -2,6 +2,7 @@
 
 import random
 
+import ml_dtypes
 import msgspec
 import numpy as np
 import torch
@@ -69,8 +70,9 @@ def corrupt_upload(job, worker, generator):
         settings = {"round_number": worker.round.number, "generator": generator, "strength": job.strength}
         corrupt_model(job.attack, change, arrays.start, **settings)
         change -= arrays.parameters
+    residual = arrays.arrays.consensus.residual.view(ml_dtypes.bfloat16)
     for spec in get_trained_specs(layout):  # The marks stay readable.
-        layout.get_view(spec, arrays._consensus._residual)[:] += layout.get_view(spec, change)
+        layout.get_view(spec, residual)[:] += layout.get_view(spec, change)
 
 
 class RoundRecorder:

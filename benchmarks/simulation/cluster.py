@@ -137,7 +137,6 @@ class Simulation:
         offsets = []
         weight_fractions = []
         while self.round_number < self.scenario.round_count:
-            previous_model = self.model.copy()
             try:
                 with np.errstate(all="ignore"):
                     self.run_round()
@@ -147,7 +146,7 @@ class Simulation:
             if self.round_number * 10 % self.scenario.round_count < 10:
                 curve.append(self.evaluate())
                 spreads.append(round(self.spread, 4))
-                distances = [np.linalg.norm(state.start - previous_model) for state in self.states]
+                distances = [state.offset_length for state in self.states]
                 offsets.append(round(float(np.median(distances)), 4))
         accuracies = [round(scores["accuracy"], 2) for scores in curve]
         is_attacker = np.isin(range(len(self.states)), self.attack.attackers)

@@ -4,6 +4,7 @@ import numpy as np
 import torch
 
 from benchmarks.simulation.cluster import Simulation
+from pullpush.algorithm.consensus import decode_halves, measure_norm
 from pullpush.algorithm.kernels import Floats
 
 _SAMPLE_COUNT = 8192
@@ -28,7 +29,7 @@ def measure_flatness(simulation: Simulation) -> dict[str, float]:
     limit = 2 * compute_loss(simulation.model).item()
     widths = []
     for state in simulation.states[:: max(len(simulation.states) // _DIRECTION_COUNT, 1)]:
-        direction = state.local / np.linalg.norm(state.local)  # `local` holds the deviation
+        direction = decode_halves(state.deviation) / measure_norm(state.deviation)
         low, high = 0.0, 64.0
         for _ in range(14):
             middle = (low + high) / 2

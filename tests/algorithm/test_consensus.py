@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from pullpush.algorithm.codec import decode
-from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.consensus import ConsensusState, decode_halves, measure_norm
 from pullpush.algorithm.defaults import resolve_settings
 from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -176,3 +176,32 @@ def test_slices_give_the_same_result_as_the_whole_vector():
         state.begin_round(model, 1.0)
     np.testing.assert_array_equal(whole.start, sliced.start)
     np.testing.assert_array_equal(whole.correction, sliced.correction)
+
+
+@pytest.mark.parametrize("bits", [4, 8, 32])
+def test_using_the_start_changes_no_bit(bits):
+    states = [create_state(upload_bits=bits) for _ in range(2)]
+    model = draw_vector(9)
+    for round_index in range(4):
+        uploads = []
+        for state in states:
+            state.begin_round(model, 1.0)
+            if state is states[0] and round_index == 1:
+                np.testing.assert_array_equal(state.start, state.local)
+            state.local += draw_vector(round_index)
+            state.record_work(np.ones(2, np.float32), 1.0)
+            uploads.append(state.encode_update().tobytes())
+            state.absorb_aggregate(draw_vector(8), model)
+        first, second = ({name: array.tobytes() for name, array in state.export_state().items()} for state in states)
+        assert uploads[0] == uploads[1] and first == second
+        model = model + draw_vector(8)
+
+
+def test_residual_and_deviation_are_the_nearest_bfloat16_values():
+    state = create_state()
+    change = draw_vector(0)
+    residual = change - upload_change(state, change)
+    state.absorb_aggregate(ZEROS, ZEROS)
+    for halves, expected in (state.residual, residual), (state.deviation, change):
+        np.testing.assert_allclose(decode_halves(halves), expected, rtol=2**-8)
+        assert measure_norm(halves) == pytest.approx(np.linalg.norm(expected), rel=1e-3)

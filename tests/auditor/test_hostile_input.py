@@ -8,6 +8,7 @@ from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import ml_dtypes
 import numpy as np
 import pytest
 import torch
@@ -162,12 +163,17 @@ def repeat_first_tensor(array):
     return np.frombuffer(json.dumps(structure).encode(), np.uint8)
 
 
+def fill_halves(array, value):
+    return np.full(array.shape, value, ml_dtypes.bfloat16).view(np.uint16)
+
+
 @pytest.mark.parametrize(
     ("name", "forge", "cause"),
     [
-        ("consensus__residual", lambda array: array + 0.1, "quantization residual is"),
-        ("consensus__deviation", lambda array: array + 1, "offset is"),
-        ("consensus__deviation", lambda array: array * np.nan, "offset is nan"),
+        ("consensus__residual", lambda array: fill_halves(array, 0.1), "quantization residual is"),
+        ("consensus__deviation", lambda array: fill_halves(array, 1), "offset is"),
+        ("consensus__deviation", lambda array: fill_halves(array, np.nan), "offset is nan"),
+        ("consensus__residual", lambda array: array.astype(np.float32), "'consensus' does not fit"),
         ("consensus__squared_deviation", lambda array: np.array(1e-20), "offset is"),
         ("consensus__squared_deviation", lambda array: np.array(-1.0), "math domain"),
         ("consensus__correction", lambda array: array[:-1], "'consensus' does not fit"),

@@ -1,8 +1,10 @@
 """A worker keeps exactly the states that an audit, or its own next round, can need."""
 
 import numpy as np
+import pytest
 
 from pullpush.algorithm.audit.picks import RETAINED_STATE_COUNT
+from pullpush.worker.audit.state_file import read_safetensors_pieces
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.state import CarriedState
 
@@ -41,11 +43,41 @@ def test_successor_survives_a_restart_and_loses_its_offset_after_a_gap(tmp_path)
     assert [store.register_restart(nonce) for nonce in ("n4", "n4", "n5")] == [True, False, True]
 
 
-def test_damaged_state_and_another_runs_are_not_loaded(tmp_path):
+def read_sent_state(stored):
+    with stored.path.open("rb") as file:
+        content = b"".join(read_safetensors_pieces(file))
+    assert len(content) == stored.path.stat().st_size
+    return CarriedState.from_bytes(content)
+
+
+def test_staged_arrays_are_stored_with_the_values_that_they_had_then(tmp_path):
+    store = StateStore(tmp_path, "run")
+    arrays = {"optimizer.0": np.arange(7, dtype=np.uint8), "optimizer.1": np.zeros(0), "data.flag": np.array(True)}
+    state = CarriedState(arrays | create_state(1).arrays)
+    expected_hash = state.compute_hash()
+    store.stage_arrays(arrays | {"consensus.residual": np.zeros(900)})  # That one is not in the state.
+    arrays["optimizer.0"] += 1  # as the next round's first step does
+    assert store.save_state(state, 5, "n4", ()) == expected_hash
+    assert store.load_successor("n4", 5).compute_hash() == expected_hash
+    assert read_sent_state(store.list_states()[0]).compute_hash() == expected_hash
+
+
+def test_shorter_state_overwrites_the_file_of_a_deleted_one(tmp_path):
+    store = StateStore(tmp_path, "run")
+    for number in range(2, 20):
+        state = CarriedState({"optimizer.0": np.full(20 - number, number)})
+        store.save_state(state, number, f"n{number - 1}", retained_rounds={4})
+        assert all(read_sent_state(stored).compute_hash() == stored.state_hash for stored in store.list_states())
+
+
+@pytest.mark.parametrize("index", [0, -20, -8, -1], ids=["data", "header", "length", "huge-length"])
+def test_damaged_state_and_another_runs_are_not_loaded(tmp_path, index):
     store = StateStore(tmp_path, "run")
     store.save_state(create_state(1), 5, "n4", ())
     (stored,) = store.list_states()
-    stored.path.write_bytes(stored.path.read_bytes()[:-1] + b"x")
+    content = bytearray(stored.path.read_bytes())
+    content[index] ^= 0x40
+    stored.path.write_bytes(content)
     assert store.load_successor("n4", 5) is None
     StateStore(tmp_path, "next-run")
     assert not stored.path.exists()

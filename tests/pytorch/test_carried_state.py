@@ -70,7 +70,7 @@ def test_optimizer_continues_bit_for_bit_from_the_file(name, options):
         create_holder(name, **options) for _ in range(2)
     )
     take_steps()
-    state = CarriedState.from_holders(holders)
+    state = CarriedState.from_holders(holders).copy()
     first_hash = state.compute_hash()
     other_model.load_state_dict(model.state_dict())
     take_steps()

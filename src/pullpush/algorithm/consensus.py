@@ -19,6 +19,7 @@ from pullpush.algorithm.kernels import (
     Bytes,
     Doubles,
     Floats,
+    Halves,
     Indices,
     compile_block_function,
     compile_kernel,
@@ -37,50 +38,121 @@ _MAX_UPDATE_RATIO = 30
 
 
 @compile_block_function
-def _add_block_difference(local: Floats, start: Floats, factors: Floats, block: int, total: Floats) -> None:
-    """Multiplies one block of `total` by its factor, and adds `local - start`."""
-    first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
-    y, s, t = local[first:last], start[first:last], total[first:last]
-    factor = factors[block]
+def _widen(bits: np.uint16) -> np.float32:
+    """Returns the value of a bfloat16."""
+    return np.uint32(np.uint32(bits) << np.uint32(16)).view(np.float32)
+
+
+@compile_block_function
+def _narrow(value: np.float32) -> np.uint16:
+    """Returns the nearest bfloat16."""
+    return np.uint16(np.uint32(np.float32(value).view(np.uint32) + np.uint32(0x8000)) >> np.uint32(16))
+
+
+@compile_block_function
+def _add_offset(base: np.float32, factor: float, deviation: np.uint16) -> np.float32:
+    """A factor of 0 also ignores a deviation that is not finite."""
+    return base + factor * _widen(deviation) if factor != 0 else base
+
+
+@compile_kernel()
+def _compute_start(base: Floats, factor: float, deviation: Halves, start: Floats) -> None:
+    for j in range(len(base)):
+        start[j] = _add_offset(base[j], factor, deviation[j])
+
+
+@compile_kernel()
+def _widen_values(values: Halves, output: Floats) -> None:
+    for j in range(len(values)):
+        output[j] = _widen(values[j])
+
+
+@compile_kernel()
+def _narrow_values(values: Floats, output: Halves) -> None:
+    for j in range(len(values)):
+        output[j] = _narrow(values[j])
+
+
+@compile_kernel(reassociate=True)
+def measure_norm(values: Halves) -> float:
+    """Returns the Euclidean norm of bfloat16 values, whose number is a multiple of BLOCK_SIZE."""
+    squared_norm = 0.0
+    for first in range(0, len(values), BLOCK_SIZE):
+        block, total = values[first : first + BLOCK_SIZE], np.float32(0)
+        for j in range(len(block)):
+            total += _widen(block[j]) * _widen(block[j])
+        squared_norm += float(total)
+    return math.sqrt(squared_norm)
+
+
+@compile_block_function
+def _add_block_difference(
+    local: Floats, base: Floats, factor: float, deviation: Halves, gain: float, residual: Halves, total: Floats
+) -> None:
+    """Sets one block of `total` to `gain * residual + local - start`."""
     for j in range(BLOCK_SIZE):
-        t[j] = factor * t[j] + (y[j] - s[j])
+        total[j] = gain * _widen(residual[j]) + (local[j] - _add_offset(base[j], factor, deviation[j]))
 
 
 @compile_kernel()
-def _add_difference(local: Floats, start: Floats, factors: Floats, total: Floats) -> None:
-    for block in range(len(factors)):
-        _add_block_difference(local, start, factors, block, total)
+def _add_difference(
+    local: Floats, base: Floats, factor: float, deviation: Halves, gains: Floats, residual: Halves, total: Floats
+) -> None:
+    for block in range(len(gains)):
+        i = slice(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)
+        _add_block_difference(local[i], base[i], factor, deviation[i], gains[block], residual[i], total[i])
 
 
 @compile_kernel()
-def _fit_difference(local: Floats, start: Floats, factors: Floats, total: Floats, scales: Floats, codes: Bytes) -> None:
+def _fit_difference(
+    local: Floats,
+    base: Floats,
+    factor: float,
+    deviation: Halves,
+    gains: Floats,
+    residual: Halves,
+    scales: Floats,
+    codes: Bytes,
+) -> None:
     """Also encodes each block in 4 bits, which overlaps the next block's loads and saves a third of the time."""
-    levels = np.empty(BLOCK_SIZE, np.float32)
-    for block in range(len(factors)):
-        _add_block_difference(local, start, factors, block, total)
-        fit_block(total[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE], 4, block, levels, scales, codes)
+    total, levels = np.empty(BLOCK_SIZE, np.float32), np.empty(BLOCK_SIZE, np.float32)
+    for block in range(len(gains)):
+        i = slice(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)
+        error = residual[i]
+        _add_block_difference(local[i], base[i], factor, deviation[i], gains[block], error, total)
+        fit_block(total, 4, block, levels, scales, codes)
+        for j in range(BLOCK_SIZE):
+            error[j] = _narrow(total[j])
 
 
 @compile_kernel(reassociate=True)
 def _update_correction(
-    update: Floats, model: Floats, start: Floats, gains: Floats, decay: float, local: Floats, correction: Floats
+    update: Floats,
+    model: Floats,
+    base: Floats,
+    factor: float,
+    gains: Floats,
+    decay: float,
+    local: Floats,
+    correction: Floats,
+    deviation: Halves,
 ) -> Doubles:
-    """Advances `correction`, and replaces `local` by its deviation from the average.
+    """Advances `correction`, and sets `deviation` to that of `local` from the average.
 
     Returns the squared norms of that deviation, of the aggregate less the worker's update, and of the aggregate.
     """
     squared_norms = np.zeros(3)
     for block in range(len(gains)):
-        first, last = block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE
-        u, x, s = update[first:last], model[first:last], start[first:last]
-        y, c = local[first:last], correction[first:last]
+        i = slice(block * BLOCK_SIZE, (block + 1) * BLOCK_SIZE)
+        u, x, b, y, c, d = update[i], model[i], base[i], local[i], correction[i], deviation[i]
         gain = gains[block]
         total = difference_total = update_total = np.float32(0)
         for j in range(BLOCK_SIZE):
-            difference = u[j] - (y[j] - s[j])
+            difference = u[j] - (y[j] - _add_offset(b[j], factor, d[j]))
             c[j] = decay * c[j] + gain * difference
-            y[j] = (y[j] - x[j]) - u[j]
-            total += y[j] * y[j]
+            distance = (y[j] - x[j]) - u[j]
+            d[j] = _narrow(distance)
+            total += distance * distance
             difference_total += difference * difference
             update_total += u[j] * u[j]
         squared_norms[0] += total
@@ -89,20 +161,17 @@ def _update_correction(
     return squared_norms
 
 
-@compile_kernel()
-def _compute_start(model: Floats, factor: float, local: Floats, start: Floats) -> None:
-    for j in range(len(model)):
-        local[j] = start[j] = model[j] + factor * local[j]
-
-
 class ConsensusState:
     """What a worker carries between rounds. One round is:
 
-    1. `begin_round`, which sets `start` and `local`;
+    1. `begin_round`, which sets `local` to the round's start;
     2. local steps on `local`, each followed by `local += learning_rate * correction`;
     3. `record_work`, then `encode_update` for every slice;
     4. `absorb_aggregate` for every slice, only if the commit included this update. Otherwise the next
        `begin_round` drops the offset and the quantization residual, so refused work never reaches a later round.
+
+    The start is the committed model plus a multiple of `deviation`, so it needs no array. `deviation` and `residual`
+    are the bits of bfloat16 values: see journal/memory-passes.md.
     """
 
     def __init__(self, settings: ResolvedSettings, block_tensors: Indices, gain_factor: float = 1.0) -> None:
@@ -110,7 +179,12 @@ class ConsensusState:
         self.gain_factor = gain_factor
         self._block_tensors = block_tensors
         size = len(block_tensors) * BLOCK_SIZE
-        self.start, self.local, self.correction, self._residual = (create_aligned_zeros(size) for _ in range(4))
+        self.local, self.correction = create_aligned_zeros(size), create_aligned_zeros(size)
+        self.deviation, self.residual = (create_aligned_zeros(size // 2).view(np.uint16) for _ in range(2))
+        self.offset_length = 0.0
+        """The distance of the round's start from the committed model."""
+        self._model, self._offset_factor = self.local, 0.0
+        self._start: Floats | None = None
         self._block_gains = np.zeros(len(block_tensors), np.float32)
         self._residual_factors = np.ones(len(block_tensors), np.float32)
         # Per block, the learning rate summed over H steps: in the previous round, and its decaying maximum.
@@ -120,21 +194,40 @@ class ConsensusState:
         self._squared_difference = self._squared_aggregate = 0.0
         self._reset_count = 0
 
+    @property
+    def start(self) -> Floats:
+        """The round's start, which may be edited. It takes memory from its first use, which must be within a round."""
+        if self._start is None:
+            self._start = create_aligned_zeros(len(self.local))
+            _compute_start(self._model, self._offset_factor, self.deviation, self._start)
+        return self._start
+
     def begin_round(self, model: Floats, spread: float) -> None:
         """Makes the pull-push step against the committed `model`. `spread` is that of its commit.
 
+        `model` must keep its values until the round's aggregate is absorbed.
         The push is relative to that spread, so the offset vanishes with the learning rate. Under a lasting offset, the
         run optimizes the workers' starts and not the committed model: see journal/push-schedule.md.
         """
+        self._model, self._offset_factor, self.offset_length = model, 0.0, 0.0
         if self._squared_deviation is None or not math.isfinite(self._squared_deviation):
-            self.start[:] = self.local[:] = model
-            self._residual[:] = 0
-        else:
-            distance = math.sqrt(self._squared_deviation)
-            push = self._settings.push * spread / distance if distance else 0.0
-            _compute_start(model, 1 - self._settings.pull + push, self.local, self.start)
-        self._squared_deviation = None
+            self.residual[:] = 0
+        elif distance := math.sqrt(self._squared_deviation):
+            self._offset_factor = 1 - self._settings.pull + self._settings.push * spread / distance
+            self.offset_length = self._offset_factor * distance
+        if self._start is not None:
+            _compute_start(model, self._offset_factor, self.deviation, self._start)
+        self.rewind_round()
+        self.drop_offset()
         self._squared_difference = self._squared_aggregate = 0.0
+
+    def rewind_round(self) -> None:
+        """Sets `local` to the round's start."""
+        _compute_start(*self._get_start_terms(self._model), self.deviation, self.local)
+
+    def drop_offset(self) -> None:
+        """Makes the next round start from the committed model, with no residual."""
+        self._squared_deviation = None
 
     def record_work(self, learning_rate_sums: Floats, step_fraction: float) -> None:
         """Takes each tensor's learning rate summed over the steps taken, and those steps as a fraction of H."""
@@ -154,15 +247,20 @@ class ConsensusState:
 
     def encode_update(self, blocks: slice = slice(None), output: Bytes | None = None) -> Bytes:
         """Returns the payload of `local - start` in `blocks`, with error feedback."""
-        local, start, residual = (array[get_value_range(blocks)] for array in (self.local, self.start, self._residual))
-        factors = self._residual_factors[blocks]
+        values = get_value_range(blocks)
+        local, residual = self.local[values], self.residual[values]
+        start = *self._get_start_terms(self._model[values], values), self.deviation[values]
+        terms = local, *start, self._residual_factors[blocks], residual
         bits, quantizer = self._settings.upload_bits, self._settings.quantizer
         payload = np.empty(get_encoded_size(len(local), bits), np.uint8) if output is None else output
         if bits == 4 and quantizer == "fitted":
-            _fit_difference(local, start, factors, residual, *split_payload(payload, len(local), bits))
+            _fit_difference(*terms, *split_payload(payload, len(local), bits))
             return payload
-        _add_difference(local, start, factors, residual)
-        return encode(residual, bits, quantizer, output=payload)
+        total = np.empty_like(local)
+        _add_difference(*terms, total)
+        encode(total, bits, quantizer, output=payload)
+        _narrow_values(total, residual)
+        return payload
 
     def absorb_aggregate(self, update: Floats, previous_model: Floats, blocks: slice = slice(None)) -> None:
         """Takes the decoded aggregate of `blocks` and the same values of the model before the outer step."""
@@ -170,11 +268,12 @@ class ConsensusState:
         squared_deviation, squared_difference, squared_aggregate = _update_correction(
             update,
             previous_model,
-            self.start[values],
+            *self._get_start_terms(previous_model, values),
             self._block_gains[blocks],
             self._settings.drift_decay,
             self.local[values],
             self.correction[values],
+            self.deviation[values],
         ).tolist()
         self._squared_deviation = (self._squared_deviation or 0.0) + squared_deviation
         self._squared_difference += squared_difference
@@ -182,7 +281,7 @@ class ConsensusState:
 
     def compute_implied_correction(self) -> Floats:
         """Call after `absorb_aggregate`. Returns the correction as if this round had used its rounded upload."""
-        return self.correction + np.repeat(self._block_gains, BLOCK_SIZE) * self._residual
+        return self.correction + np.repeat(self._block_gains, BLOCK_SIZE) * decode_halves(self.residual)
 
     def has_diverged(self, spread: float) -> bool:
         """Call after `absorb_aggregate`. Returns whether the update was far larger than the other workers'."""
@@ -191,18 +290,17 @@ class ConsensusState:
     def reset(self) -> None:
         """Forgets the offset and the drift correction, after local training diverged."""
         self.correction[:] = 0
-        self._peak_rates[:] = 0
-        self._squared_deviation = None
+        self._peak_rates = np.zeros_like(self._peak_rates)
+        self.drop_offset()
         self._reset_count += 1
 
     def export_state(self) -> dict[str, NDArray[Any]]:
         """Call before `begin_round`. Has the deviation and the residual only if those are used.
 
-        The correction and the residual are not copied. They keep their values until `record_work`.
+        It copies no array. They keep their values until `record_work`.
         """
         has_offset = self._squared_deviation is not None and math.isfinite(self._squared_deviation)
-        vectors = self._get_vectors(has_offset).items()
-        state = {name: vector if name in ("correction", "residual") else vector.copy() for name, vector in vectors}
+        state = self._get_vectors(has_offset)
         state["reset_count"] = np.array(self._reset_count, np.int64)
         return state | ({"squared_deviation": np.array(self._squared_deviation)} if has_offset else {})
 
@@ -218,7 +316,17 @@ class ConsensusState:
 
     def _get_vectors(self, has_offset: bool) -> dict[str, NDArray[Any]]:
         vectors = {"correction": self.correction, "rates": self._previous_rates, "peak_rates": self._peak_rates}
-        return vectors | ({"deviation": self.local, "residual": self._residual} if has_offset else {})
+        return vectors | ({"deviation": self.deviation, "residual": self.residual} if has_offset else {})
+
+    def _get_start_terms(self, model: Floats, values: slice = slice(None)) -> tuple[Floats, float]:
+        """Returns `base` and `factor` of the kernels. `model` has the committed values of that range."""
+        return (model, self._offset_factor) if self._start is None else (self._start[values], 0.0)
+
+
+def decode_halves(values: Halves) -> Floats:
+    """Returns the values of `ConsensusState.deviation` or `residual`."""
+    _widen_values(values, output := np.empty(len(values), np.float32))
+    return output
 
 
 def get_value_range(blocks: slice) -> slice:

@@ -16,6 +16,8 @@ BLOCK_SIZE = 256
 Floats = NDArray[np.float32]
 Doubles = NDArray[np.float64]
 Bytes = NDArray[np.uint8]
+Halves = NDArray[np.uint16]
+"""The bits of bfloat16 values."""
 Indices = NDArray[np.int64]
 Matrix = NDArray[np.float32]
 ByteGroup = tuple[Bytes, ...]
@@ -62,6 +64,7 @@ def compile_kernel(*, reassociate: bool = False, inline: bool = False) -> Callab
     argument_types = {
         "Floats": numba.float32[::1],
         "Bytes": numba.uint8[::1],
+        "Halves": numba.uint16[::1],
         "ByteGroup": numba.types.UniTuple(numba.uint8[::1], GROUP_SIZE),
         "Matrix": numba.float32[:, ::1],
         "Indices": numba.int64[::1],

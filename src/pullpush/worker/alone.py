@@ -81,7 +81,6 @@ class AloneWorker(ArrayWorker):
             self.arrays.tensors,
             self.arrays.channel_values,
         )
-        self.parameters, self.start, self.correction = self.arrays.parameters, self.arrays.start, self.arrays.correction
         self._round_count = 0
         announce_training_alone(f"for {_RUN.rounds} rounds of {_RUN.local_steps} steps")
 

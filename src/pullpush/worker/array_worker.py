@@ -5,7 +5,8 @@ import operator
 import os
 import secrets
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from functools import cached_property
 from os import PathLike
 from typing import Any, Self
 
@@ -13,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from pullpush.algorithm.consensus import ConsensusState
+from pullpush.algorithm.kernels import Floats
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.concurrency import LoopThread, start_task
 from pullpush.config import get_worker_name
@@ -132,11 +134,29 @@ class ArrayWorker:
         """The fewest steps that the servers accept in the open round."""
         return min(self._min_local_steps, self._local_steps)
 
+    @property
+    def parameters(self) -> Floats:
+        """The local model's, as one float32 array."""
+        return self.arrays.parameters
+
+    @property
+    def start(self) -> Floats:
+        """The values of `parameters` at the round's start. They take memory only once they have been used."""
+        return self.arrays.consensus.start
+
+    @property
+    def correction(self) -> Floats:
+        """The drift correction."""
+        return self.arrays.correction
+
+    @cached_property
+    def _assigned_vectors(self) -> dict[str, ViewDict]:
+        return {}
+
     def __setattr__(self, name: str, value: Any) -> None:
-        current = vars(self).get(name)
-        if name in _VECTOR_NAMES and current is not None:
-            self._vectors[name] = value
-        elif isinstance(current, ViewDict):
+        if name in _VECTOR_NAMES:
+            self._assigned_vectors.setdefault(name, ViewDict({name: getattr(self, name)}))[name] = value
+        elif isinstance(current := vars(self).get(name), ViewDict):
             current.assign_entries(value)
         else:
             super().__setattr__(name, value)
@@ -169,8 +189,7 @@ class ArrayWorker:
         """Like `begin_round`, but leaves `arrays.load_start` to the caller."""
         committed = self._committed
         while (head := self._thread.run(self._connection.wait_for_head(0)).head).round > committed.commit.round:
-            # Consumes the offset, which belongs to the round that was missed.
-            self._consensus.begin_round(committed.state.parameters, committed.commit.spread)
+            self._consensus.drop_offset()  # It belongs to the round that was missed.
             committed.advance_to(head)
             self._send_report(WorkerReport("verified", committed.commit.round))
         head = committed.commit
@@ -221,6 +240,7 @@ class ArrayWorker:
         clipped_step_count: int = 0,
         replay: ReplayClaim | None = None,
         metrics: MetricValues | None = None,
+        on_encoded: Callable[[], None] | None = None,
     ) -> Outcome:
         """Contributes `parameters - start` and blocks until the round is committed, with or without it.
 
@@ -228,14 +248,15 @@ class ArrayWorker:
         training diverged or `min_local_steps` was raised above `step_count`, it returns at once, and the next round
         starts from the committed model. Raises ConfigError if `schedule_digest`, of up to 16 characters, is not empty
         and differs in two rounds in a row from that of most workers with the same text before any colon.
+        `on_encoded` is called during the upload, while this thread has nothing else to do.
         """
         current = self._round
         if current is None or current.number <= self.verified_commit.round:
             raise RuntimeError("finish_round needs a round from begin_round")
         if len(schedule_digest) > 16:
             raise ValueError(f"schedule_digest has {len(schedule_digest)} characters; the limit is 16")
-        self.tensors.check_assignments()
-        self._vectors.check_assignments()
+        for views in self.tensors, *self._assigned_vectors.values():
+            views.check_assignments()
         stopped_at = time.monotonic()
         train_seconds = stopped_at - self._timer.started_at - self._pauses.paused_seconds
         # A loop with several steps per batch can pass H, and msgspec cannot encode a NumPy integer.
@@ -249,7 +270,7 @@ class ArrayWorker:
             header = self._create_header(current, step_count, train_seconds, schedule_digest)
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             header = replace(header, metrics=metrics or {})
-            refusal = self._upload_until_commit(header)
+            refusal = self._upload_until_commit(header, on_encoded)
             self._timer.add_upload(self.milestones["delivered"] - stopped_at)
         if refusal == "non-finite":
             self._consensus.reset()
@@ -333,11 +354,9 @@ class ArrayWorker:
     def _set_arrays(self, arrays: RoundArrays) -> None:
         self.arrays = arrays
         self.layout = arrays.layout
-        self.parameters, self.start, self.correction = arrays.parameters, arrays.start, arrays.correction
         self.channel_values = arrays.channel_values
         """This worker's copy of each channel's value, which `begin_round` resets to the committed one."""
         self.tensors = arrays.tensors
-        self._vectors = ViewDict({name: getattr(self, name) for name in _VECTOR_NAMES})
 
     def _absorb_audited_round(self, header: ContributionHeader, head: Commit) -> None:
         """Advances to the commit that has sealed `header`, and not beyond it, since a replay absorbs that commit."""
@@ -404,7 +423,7 @@ class ArrayWorker:
             schedule_digest=schedule_digest,
         )
 
-    def _upload_until_commit(self, header: ContributionHeader) -> str | None:
+    def _upload_until_commit(self, header: ContributionHeader, on_encoded: Callable[[], None] | None) -> str | None:
         """Offers the update until the round is committed or the update is non-finite. Returns any refusal's reason."""
         uploader = self._uploader
         uploader.begin_contribution()
@@ -416,6 +435,8 @@ class ArrayWorker:
                 )
             self.milestones["encoded"] = time.monotonic()
             self._thread.submit(self._committed.downloader.enable_prefetch(header.round))
+            if on_encoded:
+                on_encoded()
             self._thread.run(
                 self._connection.wait_for_head(
                     header.round,

@@ -57,7 +57,7 @@ class RoundArrays:
         self.algorithm = algorithm
         self.slicing = slicing = committed.slicing
         self.layout = slicing.layout
-        self.parameters, self.start, self.correction = consensus.local, consensus.start, consensus.correction
+        self.parameters, self.correction = consensus.local, consensus.correction
         self.channel_values = ViewDict({name: np.zeros_like(value) for name, value in committed.channel_values.items()})
         self.tensors = ViewDict(
             self.layout.get_views(self.parameters, self.channel_values["buffers"], committed.constants)

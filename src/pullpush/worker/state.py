@@ -1,6 +1,6 @@
 """All that one round of a worker hands to the next. See journal/carried-state.md."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, Protocol, Self
@@ -9,17 +9,28 @@ import numpy as np
 import safetensors
 import safetensors.numpy
 
+from pullpush.files import compute_hash
 from pullpush.protocol.layout import Array
 from pullpush.storage.model_state import compute_model_hash
 
 _OFFSET_NAMES = "consensus.deviation", "consensus.residual", "consensus.squared_deviation"
 
 
+def compute_array_hash(name: str, array: Array) -> str:
+    """Each array has its own hash, so that a worker can compute it as soon as the array is final."""
+    return compute_model_hash({name: array})
+
+
+def combine_array_hashes(hashes: Iterable[str]) -> str:
+    """Returns the hash of a state from those of its arrays, in any order."""
+    return compute_hash("".join(sorted(hashes)).encode())
+
+
 class StateHolder(Protocol):
     """A part of a worker whose behavior in a round depends on earlier rounds. Both calls are made between rounds."""
 
     def export_state(self) -> dict[str, Array]:
-        """Returns all that a new instance needs to compute the next round bit for bit. No local step changes it."""
+        """Returns all that a new instance needs to compute the next round bit for bit, perhaps as views."""
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`. Raises ValueError if a name, dtype or shape does not fit."""
@@ -93,8 +104,8 @@ class CarriedState:
         return type(self)({name: array for name, array in self.arrays.items() if name not in _OFFSET_NAMES})
 
     def compute_hash(self) -> str:
-        """Hashes the names, dtypes, shapes and values, as for a model."""
-        return compute_model_hash(self.arrays)
+        """Hashes the names, dtypes, shapes and values."""
+        return combine_array_hashes(compute_array_hash(name, array) for name, array in self.arrays.items())
 
     def load_into(self, holders: Mapping[str, StateHolder]) -> None:
         """Raises ValueError, and may leave the holders unusable, if the state is not one of such holders."""

@@ -21,6 +21,8 @@ _QUANTIZATION_ERRORS = {3: 0.4, 4: 0.7, 8: 0.04, 32: 0.0}
 """By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
 is computed from the update before rounding, so no exact test exists. 3 bits are for aggregates with error feedback:
 their error is 0.2 of the norm, and twice that after a drop of the learning rate."""
+_RESIDUAL_ROUNDING = 2**-8
+"""The largest relative error of a bfloat16, in which a worker keeps its residual."""
 _ROUNDING_ERROR = 1e-4
 """Of float32 sums, relative to the correction. It is all the tolerance in a round whose spread is 0."""
 _MAX_VALUE = 1e30  # keeps a hostile upload with a hostile rate finite in float32
@@ -101,6 +103,8 @@ def _update_error_bounds(
     sums = np.minimum(decays * histories.correction_error_sums[workers] + errors * is_consecutive, _MAX_VALUE)
     variances = np.square(_QUANTIZATION_ERRORS[settings.download_bits] * gains * aggregate_norms)
     variances += np.square(decays) * histories.correction_variances[workers] + np.square(errors) * ~is_consecutive
+    residual_norms = _QUANTIZATION_ERRORS[settings.upload_bits] * histories.last_norms[workers]
+    variances += np.square(_RESIDUAL_ROUNDING * gains * residual_norms)
     histories.correction_error_sums[workers] = sums
     histories.correction_variances[workers] = np.minimum(variances, _MAX_VALUE, out=variances)
     bounds: Doubles = sums + np.sqrt(variances)

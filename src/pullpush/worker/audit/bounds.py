@@ -5,10 +5,8 @@ A worker resets when its own state is beyond them, so an honest worker never han
 
 import math
 
-import numpy as np
-
+from pullpush.algorithm.consensus import measure_norm
 from pullpush.algorithm.settings import ResolvedSettings
-from pullpush.protocol.layout import Array
 from pullpush.worker.state import CarriedState
 
 MAX_DEVIATION_SPREADS = 30.0
@@ -19,20 +17,15 @@ _AUDITOR_TOLERANCE = 1.01
 """The worker's and the auditor's norms are not summed in the same order."""
 
 
-def _measure_norm(vector: Array) -> float:
-    with np.errstate(all="ignore"):
-        return math.sqrt(np.vdot(vector, vector))
-
-
 def find_bound_violation(state: CarriedState, settings: ResolvedSettings, spread: float, *, is_own: bool) -> str | None:
     """Returns which bound `state` exceeds, or None. `spread` is the parent commit's; a spread of 0 gives no scale."""
     if "consensus.squared_deviation" not in state.arrays or spread == 0:
         return None
     claimed_distance = math.sqrt(state.arrays["consensus.squared_deviation"])
     factor = 1 - settings.pull + (settings.push * spread / claimed_distance if claimed_distance else 0)
-    offset = factor * (claimed_distance if is_own else _measure_norm(state.arrays["consensus.deviation"])) / spread
+    offset = factor * (claimed_distance if is_own else measure_norm(state.arrays["consensus.deviation"])) / spread
     tolerance = 1 if is_own else _AUDITOR_TOLERANCE
-    residual = _measure_norm(state.arrays["consensus.residual"]) / spread
+    residual = measure_norm(state.arrays["consensus.residual"]) / spread
     if not offset <= tolerance * (MAX_DEVIATION_SPREADS * (1 - settings.pull) + 2 * settings.push):
         return f"its offset is {offset:.3g} spreads long"
     if not residual <= tolerance * MAX_RESIDUAL_SPREADS:

@@ -4,11 +4,13 @@ import asyncio
 import itertools
 import logging
 import time
+from collections.abc import Mapping
 from concurrent.futures import Future
 
 from pullpush.concurrency import LoopThread
 from pullpush.errors import ConfigError
 from pullpush.protocol.audit import AuditOrder, ReplayEnvironment
+from pullpush.protocol.layout import Array
 from pullpush.worker.audit.state_sender import serve_state_requests
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.connection import Connection
@@ -36,6 +38,7 @@ class AuditLink:
         """The nonce of the last round's contribution, if that was sealed and the worker has absorbed its aggregate."""
         self._thread = thread
         self._connection = connection
+        self._staging: Future[None] | None = None
         thread.submit(serve_state_requests(connection, store))
 
     @property
@@ -69,6 +72,15 @@ class AuditLink:
                 "Give the workers and their auditors the same machine type, packages and OMP_NUM_THREADS, and load no "
                 "checkpoint into the optimizer"
             )
+
+    def start_staging(self, arrays: Mapping[str, Array]) -> None:
+        """See `StateStore.stage_arrays`. They must keep their values until `wait_for_staging` returns."""
+        self._staging = self._thread.submit(asyncio.to_thread(self.store.stage_arrays, arrays))
+
+    def wait_for_staging(self) -> None:
+        """Returns at once unless `start_staging` is still at work."""
+        if self._staging:
+            self._staging.result()
 
     def start_saving(self, state: CarriedState, round_number: int, previous_nonce: str) -> Future[str]:
         """Returns the future of the state's hash. The state is stored by then."""

@@ -14,10 +14,10 @@ from pullpush.protocol import routes
 from pullpush.protocol.audit import StateRequest
 from pullpush.transport.credentials import Identity
 from pullpush.transport.streams import Stream
+from pullpush.worker.audit.state_file import read_safetensors_pieces
 from pullpush.worker.audit.state_store import StateStore
 from pullpush.worker.connection import Connection
 
-_PIECE_SIZE = 2**22
 _MAX_RETRY_SECONDS = 2.0
 
 
@@ -53,5 +53,6 @@ async def _send_state(connection: Connection, store: StateStore, request: StateR
 
 
 async def _read_pieces(file: BinaryIO) -> AsyncIterator[Bytes]:
-    while piece := await asyncio.to_thread(file.read, _PIECE_SIZE):
+    pieces = read_safetensors_pieces(file)
+    while piece := await asyncio.to_thread(next, pieces, b""):
         yield np.frombuffer(piece, np.uint8)

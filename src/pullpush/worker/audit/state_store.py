@@ -3,18 +3,20 @@
 import contextlib
 import logging
 import shutil
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from pullpush.algorithm.audit.picks import RETAINED_STATE_COUNT
+from pullpush.protocol.layout import Array
+from pullpush.worker.audit.state_file import StateWriter, read_state
 from pullpush.worker.state import CarriedState
 
 _logger = logging.getLogger(__name__)
 
 
 class StoredState(NamedTuple):
-    """A file named `<round>-<previous_nonce>-<state_hash>.safetensors`."""
+    """A file named `<round>-<previous_nonce>-<state_hash>.state`."""
 
     round: int
     previous_nonce: str
@@ -33,6 +35,7 @@ class StateStore:
         self._directory = worker_directory / run_id
         self._temporary_path = self._directory / "incomplete"
         self._restart_path = self._directory / "restarted-after"
+        self._writer = StateWriter(self._temporary_path)
         self._has_warned = False
         for other in worker_directory.glob("*"):
             if other != self._directory:
@@ -40,8 +43,13 @@ class StateStore:
 
     def list_states(self) -> list[StoredState]:
         """Returns the stored states, oldest first."""
-        names = ((path.stem.split("-"), path) for path in self._directory.glob("[0-9]*-*-*.safetensors"))
+        names = ((path.stem.split("-"), path) for path in self._directory.glob("[0-9]*-*-*.state"))
         return sorted(StoredState(int(fields[0]), fields[1], fields[2], path) for fields, path in names)
+
+    def stage_arrays(self, arrays: Mapping[str, Array]) -> None:
+        """Hashes and writes a part of the next state. `save_state` does not read those array objects again."""
+        self._writer = StateWriter(self._temporary_path)
+        self._writer.add_arrays(arrays)
 
     def save_state(
         self, state: CarriedState, round_number: int, previous_nonce: str, retained_rounds: Container[int]
@@ -50,21 +58,23 @@ class StateStore:
 
         An earlier round that followed `previous_nonce` too was not sealed, so it is no contribution.
         """
-        state_hash = state.compute_hash()
-        path = self._directory / f"{round_number}-{previous_nonce}-{state_hash}.safetensors"
+        writer, self._writer = self._writer, StateWriter(self._temporary_path)
+        state_hash = writer.finish(state)
+        path = self._directory / f"{round_number}-{previous_nonce}-{state_hash}.state"
         try:
             others = [stored for stored in self.list_states() if stored.path != path]
             sealed = [
                 other for other in others if other.round < round_number and other.previous_nonce != previous_nonce
             ]
+            if not writer.error:
+                self._temporary_path.replace(path)
             for other in others:
                 if other not in sealed[1 - RETAINED_STATE_COUNT :] and (
                     other.round not in retained_rounds or other not in sealed
                 ):
-                    other.path.unlink(missing_ok=True)
-            self._directory.mkdir(parents=True, exist_ok=True)
-            state.save_file(self._temporary_path)
-            self._temporary_path.replace(path)
+                    self._recycle_file(other.path)
+            if writer.error:
+                raise writer.error
         except OSError as error:
             if not self._has_warned:
                 self._has_warned = True
@@ -76,7 +86,7 @@ class StateStore:
         for stored in self.list_states():
             if stored.previous_nonce == previous_nonce and stored.round <= round_number:
                 with contextlib.suppress(OSError, ValueError):
-                    state = CarriedState.from_file(stored.path)
+                    state = read_state(stored.path)
                     if state.compute_hash() == stored.state_hash:
                         return state if stored.round == round_number else state.drop_offset()
         return None
@@ -95,3 +105,8 @@ class StateStore:
     def remove_files(self) -> None:
         """Deletes all states."""
         shutil.rmtree(self._directory.parent, ignore_errors=True)
+
+    def _recycle_file(self, path: Path) -> None:
+        """The next state overwrites it. Renaming over a file would make ext4 flush this one."""
+        self._temporary_path.unlink(missing_ok=True)
+        path.rename(self._temporary_path)

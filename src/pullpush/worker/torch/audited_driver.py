@@ -44,12 +44,13 @@ class AuditedDriver(ClaimingDriver):
         self._begin_steps(current)
 
     def finish_round(self) -> None:
-        # The state shares the correction and the residual with the worker, so it must be stored before they change.
+        # The state shares the correction and the deviation with the worker, so it must be stored before they change.
         state_hash = self._state_hash.result() if isinstance(self._state_hash, Future) else self._state_hash
         work = self._finish_steps()
         is_reset = isinstance(self._state_hash, str)
         claim = self._create_claim(work, state_hash, is_reset=is_reset, environment_hash=self._environment_hash)
-        self._contribute(work, claim)
+        self._contribute(work, claim, lambda: self._link.start_staging(self._local_round.export_final_arrays()))
+        self._link.wait_for_staging()
 
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:
         """Puts the worker into the state that follows the contribution `sealed_nonce`. Returns it, or None to reset."""

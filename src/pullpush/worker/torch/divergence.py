@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Mapping
 from typing import Literal
 
-import numpy as np
 import torch
 from torch import nn
 
@@ -23,15 +22,17 @@ ResetReason = Literal["diverged", "optimizer-overflowed", "stalled"]
 
 
 class DivergenceMonitor:
-    """`start` is the flat array that holds each round's start."""
+    """`committed` is the flat array that holds the committed parameters."""
 
-    def __init__(self, model: nn.Module, optimizer: torch.optim.Optimizer, start: Floats, worker_index: int) -> None:
+    def __init__(
+        self, model: nn.Module, optimizer: torch.optim.Optimizer, committed: Floats, worker_index: int
+    ) -> None:
         self.has_overflowed = False
         """Whether this attempt has diverged, although its weights may be finite."""
         self.scalers = GradientScalers()
         self._model = model
         self._optimizer = optimizer
-        self._start = start
+        self._committed = committed
         self._stall_detector = StallDetector(optimizer, worker_index)
         self._is_stalled = False
 
@@ -81,7 +82,7 @@ class DivergenceMonitor:
 
     def _has_excessive_weights(self) -> bool:
         """The loss overflows before the weights do, so a loop that skips such losses keeps them finite."""
-        limit = _MAX_WEIGHT_GROWTH * float(np.abs(self._start).max(initial=1))
+        limit = _MAX_WEIGHT_GROWTH * float(max(self._committed.max(initial=1), -self._committed.min(initial=0)))
         weights = [weight.detach() for weight in self._model.parameters() if weight.requires_grad and weight.numel()]
         return not all(float(weight.abs().max()) < limit for weight in weights)
 

@@ -34,7 +34,8 @@ class InitialState:
             arrays = CarriedState.from_holders(self._holders).arrays
             # Zeros that are never written take no memory.
             copies = {
-                name: array if array.any() else np.zeros(array.shape, array.dtype) for name, array in arrays.items()
+                name: array.copy() if array.any() else np.zeros(array.shape, array.dtype)
+                for name, array in arrays.items()
             }
             self._state = CarriedState(copies)
         return self._state

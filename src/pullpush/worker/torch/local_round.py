@@ -11,6 +11,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.errors import ConfigError
 from pullpush.protocol.audit import ReplayEnvironment
 from pullpush.protocol.batch_norm import BatchNormReport
+from pullpush.protocol.layout import Array
 from pullpush.worker.round_arrays import Outcome, Round
 from pullpush.worker.state import CarriedState, StateHolder
 from pullpush.worker.torch.batch_norm_calls import is_batch_norm
@@ -73,7 +74,7 @@ class LocalRound:
         self._batch_norm = batch_norm
         self._data = data
         self._rollback = OptimizerRollback(transfer.model, optimizer)
-        self._divergence = DivergenceMonitor(transfer.model, optimizer, arrays.start, worker_index)
+        self._divergence = DivergenceMonitor(transfer.model, optimizer, arrays.committed.parameters, worker_index)
         self._steps = StepHooks(transfer.model, optimizer, arrays, schedule, batch_norm, self._rollback, preconditioner)
         self._preconditioner = preconditioner
         self._has_unreviewed_batch = False
@@ -115,12 +116,20 @@ class LocalRound:
     def export_state(self, current: Round, *, copy: bool = True) -> CarriedState:
         """Call before `begin`. Returns the state from which round `current` starts; in full on rank 0.
 
-        Without `copy`, it is valid until the round's upload is encoded.
+        Without `copy`, the optimizer's part is valid until the first step, and the rest until the upload is encoded.
         """
         self._data.set_round(current)
         holders = self._get_state_holders()
         state = CarriedState.from_holders(holders if self._ranks.is_first else {"data": holders["data"]})
         return state.copy() if copy else state
+
+    def export_final_arrays(self) -> dict[str, Array]:
+        """Call after the upload is encoded. Returns the arrays that `export_state` will return next, unless reset.
+
+        Only rank 0 calls it.
+        """
+        arrays = {f"optimizer.{name}": array for name, array in self._rollback.prepare_export().items()}
+        return arrays | {"consensus.residual": self._arrays.consensus.residual}
 
     def import_state(self, state: CarriedState) -> None:
         """Call before `begin`. Raises ValueError if `state` does not fit, after which only `reset_state` helps."""

@@ -12,7 +12,10 @@ from pullpush.worker.torch.unfreezing import Unfreezing
 
 
 class ModelTransfer:
-    """Every rank makes the same calls. The other ranks' `arrays` hold only what rank 0 has broadcast."""
+    """Every rank makes the same calls. The other ranks' `arrays` hold only what rank 0 has broadcast.
+
+    The module of a worker with one rank may share `arrays.parameters`, which saves a copy and two passes over it.
+    """
 
     def __init__(
         self,
@@ -27,6 +30,8 @@ class ModelTransfer:
         self.ranks = ranks or Ranks()
         self.averages = averages or MovingAverages(model, [])
         self._unfreezing = unfreezing
+        self._has_start = False
+        """Whether `arrays.parameters` still holds the values of `begin_round`."""
         self.ranks.broadcast_arrays(arrays.committed.constants)
 
     def begin_round(self, current: Round | None) -> None:
@@ -39,16 +44,21 @@ class ModelTransfer:
         if self.ranks.is_first:
             arrays.load_start(current)
         self.ranks.broadcast_arrays(arrays.parameters, arrays.correction, arrays.channel_values["buffers"])
+        self._has_start = True
         if current and self._unfreezing:
             self._unfreezing.begin_round(current.schedule_round)
 
     def load_start(self) -> None:
         """Sets the module to the values of `begin_round`."""
-        load_start(self.model, self.arrays)
+        if self.ranks.count == 1 and not self._has_start:
+            self.arrays.consensus.rewind_round()
+        self._has_start = False
+        load_start(self.model, self.arrays, shares_memory=self.ranks.count == 1)
 
     @torch.no_grad()
     def load_commit(self) -> None:
-        """Sets the module to the newest committed model, and leaves the round's start in the flat arrays."""
+        """Sets the module to the newest committed model."""
+        self._has_start = False
         committed, tensors = self.arrays.committed, get_tensors(self.model)
         self.ranks.broadcast_arrays(committed.parameters, committed.channel_values["buffers"])
         for spec in self.arrays.layout.specs:

@@ -15,23 +15,18 @@ from pullpush.protocol.layout import Array
 _STRUCTURE_NAME = "structure"
 _MAX_STRUCTURE_BYTES = 2**25
 """Decoded JSON can take 20 times its size. The most tensors of a model, with five states each, need 13 MB."""
-_ALIGNMENT = 16
 _CONTAINER_CLASSES = {"list": list, "tuple": tuple}
 
 
-def flatten_state(state: Any) -> dict[str, Array]:
-    """Returns a copy of each tensor's bytes, and the rest as JSON. Raises ConfigError for a value of another type."""
+def flatten_state(state: Any, *, copy: bool = True) -> dict[str, Array]:
+    """Returns each tensor's bytes, and the rest as JSON. Raises ConfigError for a value of another type."""
     tensors: list[Tensor] = []
     arrays: dict[str, Array] = {
         _STRUCTURE_NAME: np.frombuffer(json.dumps(_encode_value(state, tensors)).encode(), np.uint8)
     }
-    # NumPy gives one large allocation huge pages, with which the copies take less than half the time.
-    offsets = np.cumsum([0, *(-(-tensor.nbytes // _ALIGNMENT) * _ALIGNMENT for tensor in tensors)]).tolist()
-    memory = np.empty(offsets[-1], np.uint8)
-    for index, (tensor, offset) in enumerate(zip(tensors, offsets, strict=False)):
-        arrays[str(index)] = content = memory[offset : offset + tensor.nbytes]
-        if tensor.nbytes:
-            torch.from_numpy(content).view(tensor.dtype).view(tensor.shape).copy_(tensor)
+    for index, tensor in enumerate(tensors):
+        values = tensor.to("cpu", copy=copy).resolve_conj().resolve_neg().contiguous()
+        arrays[str(index)] = values.as_strided([values.numel()], [1]).view(torch.uint8).numpy()
     return arrays
 
 

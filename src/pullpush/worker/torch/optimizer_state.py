@@ -31,6 +31,7 @@ class OptimizerRollback:
         self._group_keys: set[str] = set()
         """The entries of the parameter groups that steps change. Prodigy keeps a part of its state there."""
         self._previous_groups: list[dict[str, Any]] = []
+        self._prepared_state: dict[str, Array] | None = None
 
     def list_group_keys(self) -> list[str]:
         """Returns the entries of the parameter groups that belong to the state."""
@@ -52,8 +53,8 @@ class OptimizerRollback:
         self._round_start_states = _copy_states(self._optimizer)
 
     def discard_round_start(self) -> None:
-        """Frees the copy."""
-        self._round_start_states = None
+        """Frees the copy, and the result of `prepare_export`."""
+        self._round_start_states = self._prepared_state = None
 
     def restore_round_start(self) -> None:
         """Restores the copy, which stays valid. Without one, it is `reset`."""
@@ -64,8 +65,18 @@ class OptimizerRollback:
         self._restore_states(self._initial_states)
         self._reset_count += 1
 
+    def prepare_export(self) -> dict[str, Array]:
+        """Call after a round's last step. Returns what `export_state` returns until a reset or the next round."""
+        self._prepared_state = self.export_state()
+        return self._prepared_state
+
     def export_state(self) -> dict[str, Array]:
-        """Names the parameters as the model does, since the loop may add a group later in another process."""
+        """Names the parameters as the model does, since the loop may add a group later in another process.
+
+        The arrays share the memory of CPU tensors, so a step changes them.
+        """
+        if self._prepared_state is not None:
+            return self._prepared_state
         names = {id(tensor): name for name, tensor in get_tensors(self._model).items()}
         keys = self.list_group_keys()
         parts = [
@@ -81,7 +92,7 @@ class OptimizerRollback:
             )
             for part in _list_optimizers(self._optimizer)
         ]
-        return flatten_state((parts, keys)) | {"reset_count": np.array(self._reset_count, np.int64)}
+        return flatten_state((parts, keys), copy=False) | {"reset_count": np.array(self._reset_count, np.int64)}
 
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`."""
@@ -97,6 +108,7 @@ class OptimizerRollback:
         )
 
     def _restore_states(self, states: OptimizerStates) -> None:
+        self._prepared_state = None
         self._optimizer.zero_grad()
         for part in _list_optimizers(self._optimizer):
             state, groups = states.get(part, ({}, []))

@@ -92,15 +92,42 @@ def convert_to_tensor(array: Array) -> Tensor:
     return torch.from_numpy(array)
 
 
+def _copy_values(target: Tensor, source: Tensor) -> None:
+    if not (_is_flat(target) and _is_flat(source) and target.data_ptr() == source.data_ptr()):
+        target.copy_(source)
+
+
+def _is_flat(tensor: Tensor) -> bool:
+    """Returns whether `tensor` could be a view of a flat array."""
+    return tensor.is_cpu and tensor.dtype == torch.float32 and tensor.is_contiguous()
+
+
+def _owns_memory(parameter: Tensor) -> bool:
+    """Returns whether no other tensor or process uses its storage. One use is the storage's Python object."""
+    storage = parameter.untyped_storage()
+    return torch._C._storage_Use_Count(storage._cdata) == 2 and not storage.is_shared()
+
+
 @torch.no_grad()
-def load_start(model: nn.Module, arrays: RoundArrays) -> None:
-    """Copies the flat arrays into the module, in place, so that ties and the optimizer's references hold."""
+def load_start(model: nn.Module, arrays: RoundArrays, *, shares_memory: bool = False) -> None:
+    """Copies the flat arrays into the module, in place, so that ties and the optimizer's references hold.
+
+    With `shares_memory`, a parameter becomes a view of `arrays.parameters` if nothing else can notice that.
+    """
     tensors = get_tensors(model)
     for spec in arrays.layout.specs:
-        if spec.tied_to is None:
-            tensor = tensors[spec.name].copy_(convert_to_tensor(arrays.tensors[spec.name]))
-            if spec.kind == "parameter" and tensor.element_size() < 4:  # rounding must not count as an update
-                convert_to_tensor(arrays.layout.get_view(spec, arrays.start)).copy_(tensor)
+        if spec.tied_to is not None:
+            continue
+        tensor, values = tensors[spec.name], convert_to_tensor(arrays.tensors[spec.name])
+        _copy_values(tensor, values)
+        if spec.kind != "parameter":
+            continue
+        if tensor.element_size() < 4:  # rounding must not count as an update
+            convert_to_tensor(arrays.layout.get_view(spec, arrays.consensus.start)).copy_(tensor)
+        elif shares_memory and type(tensor) is nn.Parameter and _is_flat(tensor):
+            torch.autograd.graph.increment_version(tensor)  # The array may have changed under it.
+            if tensor.data_ptr() != values.data_ptr() and _owns_memory(tensor):
+                tensor.data = values.as_strided(tensor.shape, tensor.stride())
 
 
 @torch.no_grad()
@@ -119,7 +146,7 @@ def store_local_model(model: nn.Module, arrays: RoundArrays) -> None:
             f"the Worker, {advice}"
         )
     for spec in arrays.layout.get_specs("parameter") + arrays.layout.get_specs("buffer"):
-        convert_to_tensor(arrays.tensors[spec.name]).copy_(tensors[spec.name])
+        _copy_values(convert_to_tensor(arrays.tensors[spec.name]), tensors[spec.name])
     for spec in arrays.layout.get_specs("constant"):
         if not torch.equal(tensors[spec.name].cpu(), convert_to_tensor(arrays.tensors[spec.name])):
             raise ConfigError(
