@@ -12,7 +12,7 @@ PACKAGE = ROOT / "src" / "pullpush"
 LAYERS = [
     *("algorithm", "errors", "worker_status", "exit_codes", "logs", "files", "paths", "concurrency", "config"),
     *("file_versions", "host_state", "revocation_files"),
-    *("protocol", "transport", "storage", "server", "worker", "client", "inspection", "launcher"),
+    *("protocol", "transport", "storage", "shuffle", "server", "worker", "client", "inspection", "launcher"),
     *("auditor", "demo", "cli"),
 ]
 """A module may import from its own layer and from earlier ones."""

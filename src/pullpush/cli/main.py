@@ -13,7 +13,7 @@ from typing import Annotated
 
 import typer
 
-from pullpush.cli import host_commands, inspect_commands, run_commands
+from pullpush.cli import host_commands, inspect_commands, run_commands, shuffle_commands
 from pullpush.errors import ConfigError, PullPushError
 from pullpush.exit_codes import get_exit_code
 
@@ -37,6 +37,8 @@ for function in (
     host_commands.init,
     host_commands.check,
     host_commands.server,
+    shuffle_commands.index,
+    shuffle_commands.shuffle,
     host_commands.workers,
     host_commands.auditor,
     run_commands.wait,

@@ -34,6 +34,7 @@ from pullpush.server.aggregator.uploads import Uploads
 from pullpush.server.aggregator.worker_limits import compute_aggregator_limits
 from pullpush.server.link_meter import LinkMeter
 from pullpush.server.server_list_route import serve_server_list
+from pullpush.shuffle.relay import ShuffleRelay
 from pullpush.storage.model_state import Slicing
 from pullpush.transport.credentials import read_sketch_seed
 from pullpush.transport.service import Call, Service
@@ -65,6 +66,7 @@ class Aggregator(Service):
         self.add_route(routes.EXCHANGE, self._handle_exchange)
         self.add_route(routes.RESIDUAL, self._handle_residual)
         serve_server_list(self)
+        ShuffleRelay(self, lambda: self._state.revoked)
 
     def get_manifest(self) -> Manifest | None:
         return self._state.uploads.slicing.manifest if self._state.uploads else self._offered_manifest

@@ -1,0 +1,1 @@
+"""`pullpush index` and `pullpush shuffle`: give every worker a random, equal share of the samples of all hosts."""

@@ -1,0 +1,84 @@
+"""`pullpush index`: updates the index file, and stores each worker's shard index on an aggregator of its site."""
+
+import asyncio
+import contextlib
+import secrets
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec import Struct
+from rich.progress import Progress
+
+from pullpush.concurrency import gather_all
+from pullpush.config import Config
+from pullpush.errors import ConfigError
+from pullpush.protocol import routes
+from pullpush.shuffle import messages
+from pullpush.shuffle.sample_index import SampleIndex, list_class_names
+from pullpush.shuffle.shard_index import Batch, ShardHeader, compute_index_id, write_shard_index
+from pullpush.transport.client import Transport
+from pullpush.transport.credentials import OPERATOR
+
+
+class IndexSummary(Struct, frozen=True):
+    """The result of `pullpush index`."""
+
+    sample_count: int
+    class_count: int
+    hashed_count: int
+    """New and changed files."""
+    assigned_count: int
+    """New files, and those that moved to another worker to keep the shards equal."""
+
+
+def index_samples(
+    config: Config, copy_directory: Path, index_path: Path, max_missing: float, progress: Progress, *, offline: bool
+) -> IndexSummary:
+    """Starts a new shuffle, unless `offline`. A shard may then lack the fraction `max_missing` of its samples."""
+    if len(set(config.shard_sizes)) > 1:
+        raise ConfigError(
+            f"{config.path} has unequal shard_sizes, but shuffled shards are equal; delete them and run `pullpush init`"
+        )
+    host_sites = dict(zip(config.worker_hosts, config.worker_sites, strict=True))
+    class_names = list_class_names(copy_directory, host_sites)
+    with contextlib.closing(SampleIndex(index_path)) as index:
+        task = progress.add_task("Indexing", total=None)
+        hashed_count = index.scan_copy(copy_directory, host_sites, lambda count: progress.advance(task, count))
+        sample_counts, assigned_count = index.assign_workers(config.worker_count)
+        progress.update(task, total=sum(sample_counts))
+
+        def iterate_shards() -> Iterator[tuple[int, ShardHeader, Iterator[Batch]]]:
+            task = progress.add_task("Uploading", total=sum(sample_counts))
+            for worker, batches in index.iterate_shards(host_sites):
+                header = ShardHeader(
+                    nonce=secrets.token_hex(16),
+                    site_worker_count=config.worker_sites.count(config.worker_sites[worker]),
+                    sample_count=sample_counts[worker],
+                    max_missing_count=int(max_missing * sample_counts[worker]),
+                    class_names=class_names,
+                )
+                yield worker, header, batches
+                progress.advance(task, header.sample_count)
+
+        if not offline:
+            asyncio.run(_upload_shards(config, iterate_shards()))
+    return IndexSummary(sum(sample_counts), len(class_names), hashed_count, assigned_count)
+
+
+async def _upload_shards(config: Config, shards: Iterator[tuple[int, ShardHeader, Iterator[Batch]]]) -> None:
+    transport = Transport(config, OPERATOR)
+    aggregators = transport.config.get_servers("aggregator")
+    try:
+        for route in (routes.PING, messages.CLEAR):  # While one aggregator is down, no other drops its records.
+            await gather_all(transport.call(server.name, route, None, idle_seconds=60) for server in aggregators)
+        for worker, header, batches in shards:
+            candidates = [server for server in aggregators if server.site == config.worker_sites[worker]] or aggregators
+            with tempfile.TemporaryDirectory() as directory:
+                write_shard_index(path := Path(directory, "index"), header, batches)
+                url_path = messages.STORE_INDEX.get_path(worker, compute_index_id(path))
+                server = candidates[worker % len(candidates)].name
+                async with transport.request(server, url_path, messages.stream_file(path), idle_seconds=60):
+                    pass
+    finally:
+        await transport.close()

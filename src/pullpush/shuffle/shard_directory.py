@@ -1,0 +1,145 @@
+"""One worker's part of the output directory. It has its final name only while it equals the servers' record."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+
+from blake3 import blake3
+
+from pullpush.errors import ConfigError, IntegrityError
+from pullpush.files import create_directory
+from pullpush.shuffle.links import read_sample
+from pullpush.shuffle.shard_index import Masks, Sample, ShardIndex
+
+STATE_DIRECTORY_NAME = ".pullpush-shuffle"
+"""Marks an output directory, in which `pullpush shuffle` may delete files."""
+_MAX_TAIL_BYTES = 255 - 17
+_UTF8_CONTINUATION_BYTES = bytes(range(0x80, 0xC0))
+
+
+def claim_output_directory(output_directory: Path, source_directory: Path) -> Path:
+    """Returns the state directory. Raises ConfigError if writing to `output_directory` could change other files."""
+    if not source_directory.is_dir():
+        raise ConfigError(f"the source {source_directory} is not a directory")
+    output, source = output_directory.resolve(), source_directory.resolve()
+    if output.is_relative_to(source) or source.is_relative_to(output):
+        raise ConfigError(f"the output directory {output} overlaps the source directory {source}; choose another")
+    names = set(os.listdir(output)) if output.exists() else set()
+    if STATE_DIRECTORY_NAME not in names and names - {"lost+found"}:
+        raise ConfigError(f"the output directory {output} has files that `pullpush shuffle` did not write")
+    create_directory(state_directory := output / STATE_DIRECTORY_NAME)
+    return state_directory
+
+
+def _check_component(name: bytes) -> bytes:
+    if name in (b"", b".", b"..") or b"/" in name or b"\0" in name:
+        raise IntegrityError(f"the shard index has the invalid name {name!r}")
+    return name
+
+
+def get_output_name(host: str, sample: Sample) -> bytes:
+    """Returns `CLASS/PREFIX-FILE`. The prefix separates equal file names, and changes with the content."""
+    class_name, *_, file_name = map(_check_component, sample.name.split(b"/"))
+    if len(file_name) > _MAX_TAIL_BYTES:
+        file_name = file_name[-_MAX_TAIL_BYTES:].lstrip(_UTF8_CONTINUATION_BYTES)
+    prefix = blake3(sample.digest + host.encode() + b"/" + sample.name).hexdigest(8)
+    return b"%s/%s-%s" % (class_name, prefix.encode(), file_name)
+
+
+class ShardDirectory:
+    """`OUTPUT/<worker>`, which is `OUTPUT/<worker>.partial` from the first change until `publish`.
+
+    Every start checks every file's hash, so a file needs neither a temporary name nor an fsync of its own.
+    """
+
+    def __init__(self, output_directory: Path, worker: int) -> None:
+        self.final_path = output_directory / str(worker)
+        self.missing_list_path = output_directory / f"{worker}.missing.jsonl"
+        self._partial_path = output_directory / f"{worker}.partial"
+        self.index_path = output_directory / STATE_DIRECTORY_NAME / f"{worker}.index"
+
+    @contextlib.contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Required for every other method, since several machines may share the output directory."""
+        for path in (self.final_path, self._partial_path):
+            if path.is_symlink():
+                raise ConfigError(f"{path} is a symbolic link; link the whole output directory instead")
+        with self.index_path.with_suffix(".lock").open("a") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConfigError(f"another `pullpush shuffle` is writing {self.final_path}") from None
+            self._path = os.fsencode(self.final_path if self.final_path.exists() else self._partial_path)
+            yield
+
+    def unpublish(self) -> None:
+        """Takes the final name away, so that no script trains on the directory."""
+        if self.final_path.exists():
+            with contextlib.suppress(FileNotFoundError):
+                shutil.rmtree(self._partial_path)
+            self.final_path.rename(self._partial_path)
+        self._path = os.fsencode(self._partial_path)
+
+    def is_published(self) -> bool:
+        """Returns whether the directory has its final name."""
+        return self._path == os.fsencode(self.final_path)
+
+    def publish(self) -> None:
+        """Gives the directory its final name."""
+        os.rename(self._path, self.final_path)
+        self._path = os.fsencode(self.final_path)
+
+    def prune_files(self, index: ShardIndex, excluded: Masks) -> None:
+        """Leaves every class directory, and no file but the samples of `index` that are not `excluded`."""
+        class_names = set(map(_check_component, index.header.class_names))
+        os.makedirs(self._path, exist_ok=True)
+        with contextlib.closing(sqlite3.connect("")) as database:  # A temporary file
+            database.execute("CREATE TABLE expected (name PRIMARY KEY) WITHOUT ROWID")
+            for number in range(index.batch_count if os.listdir(self._path) else 0):
+                batch = index.read_batch(number)
+                samples = batch.select_samples(~excluded.get(number, 0)).values()
+                names = ([get_output_name(batch.host, sample)] for sample in samples)
+                database.executemany("INSERT INTO expected VALUES (?)", names)
+            if set(os.listdir(self._path)) != class_names or any(self._find_strays(class_names, database)):
+                self.unpublish()
+                for entry in self._find_strays(class_names, database):
+                    (shutil.rmtree if entry.is_dir(follow_symlinks=False) else os.unlink)(entry.path)
+        for name in class_names:
+            os.makedirs(self._path + b"/" + name, exist_ok=True)
+
+    def has_sample(self, host: str, sample: Sample) -> bool:
+        """Returns whether the file of `sample` has the expected hash."""
+        content = read_sample(self._path + b"/" + get_output_name(host, sample), sample.size)
+        return content is not None and blake3(content).digest() == sample.digest
+
+    def write_sample(self, host: str, sample: Sample, content: bytes | memoryview) -> None:
+        """Creates the file of `sample`, which `remove_sample` must have removed if it existed."""
+        path = self._path + b"/" + get_output_name(host, sample)
+        try:
+            with open(path, "xb", buffering=0) as file:
+                remaining = memoryview(content)
+                while remaining:
+                    remaining = remaining[file.write(remaining) :]
+        except OSError as error:
+            raise OSError(error.errno, error.strerror, os.fsdecode(path)) from None
+
+    def remove_sample(self, host: str, sample: Sample) -> None:
+        """Deletes the file of `sample`, if there is one."""
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._path + b"/" + get_output_name(host, sample))
+
+    def _find_strays(self, class_names: set[bytes], database: sqlite3.Connection) -> Iterator[os.DirEntry[bytes]]:
+        for directory in list(os.scandir(self._path)):
+            if directory.name not in class_names or not directory.is_dir(follow_symlinks=False):
+                yield directory
+                continue
+            with os.scandir(directory.path) as entries:
+                for entry in entries:
+                    name = directory.name + b"/" + entry.name
+                    is_expected = database.execute("SELECT 1 FROM expected WHERE name = ?", [name]).fetchone()
+                    if not (is_expected and entry.is_file(follow_symlinks=False)):
+                        yield entry
