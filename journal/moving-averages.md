@@ -36,7 +36,7 @@ Three first attempts failed.
 - With constant gradients, a second network's own steps looked like interpolations. Tensors that an optimizer trains are now excluded.
 - Any list of two short tensors matched a toy model. A found copy now needs a tensor of 16 values, and the same kind of dtype.
 
-A script may create its average late, so the search repeats, for at most 0.2% of the time. With ResNet-50, a copy, a ResNet-101 teacher and both trainers imported, it takes 0.7 to 1.0 s, and the 116 candidates 0.4 ms a batch (CPU time on a loaded machine; 0.3 s and 0.03 ms when only direct children counted). An average inside the model can feed the loss, as BYOL's does. It must then survive a restart and be replayable, so it is
+A script may create its average late, so the search repeats, for at most 0.2% of the time. With ResNet-50, a copy, a ResNet-101 teacher and both trainers imported, it takes 0.4 to 0.5 s, and the 116 candidates 0.3 ms a batch (CPU time on a loaded machine; 0.3 s and 0.03 ms when only direct children counted). An average inside the model can feed the loss, as BYOL's does. It must then survive a restart and be replayable, so it is
 synchronized as buffers: the median of the workers' averages. One outside the model is in no `CarriedState`; if the loss uses it, an audit's self-test refuses the script.
 
 ## Nested modules, and why the search stays (WRONG-280)
@@ -54,5 +54,7 @@ Release 0.4.0 paired copies only with the model and its direct children. A searc
 
 The search only lists candidates. A copy is overwritten only after the test for an interpolation, which is exact but for rounding, so a wrong candidate costs time and changes nothing.
 All candidates share the samples of a tensor, since a teacher's 48 equal layers and a student's 24 make 1,152 pairs. A container is read again for each sample, because the common `shadow[name] = decay * shadow[name] + ...` had never been followed, not even if declared.
+
+**Wrong guess.** One pass over `gc.get_objects`, inside a single call into C, looked safe. It still held tuples that other threads were building, which then failed with a `SystemError`. The search asks for the referrers of tensors instead.
 
 What remains (WRONG-460) has no tensors with a module's shapes, or no container that lasts: a NumPy array, a flat vector, or a dict that each update builds anew.

@@ -1,8 +1,9 @@
 """Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md."""
 
 import contextlib
+import gc
 import time
-from collections import Counter, OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -13,7 +14,7 @@ from torch.optim import Optimizer
 from torch.optim.swa_utils import AveragedModel
 
 from pullpush.errors import ConfigError
-from pullpush.worker.torch.instances import find_objects, list_subclasses
+from pullpush.worker.torch.instances import find_instances
 from pullpush.worker.torch.tensors import get_tensors
 
 Average = nn.Module | Iterable[Tensor]
@@ -23,7 +24,7 @@ Shapes = tuple[Hashable, ...]
 _TENSOR_CLASSES = frozenset({Tensor, nn.Parameter})
 _SEARCH_TIME_FRACTION = 0.002
 _MAX_COPY_COUNT = 64
-"""Of equal shapes. Each is sampled after every batch, and a dataset's samples can have the shapes of a layer."""
+"""Of one shape. The search takes longer with each, and a dataset's samples can have the shapes of a layer."""
 _SAMPLE_SIZE = 48
 _MIN_FOUND_SIZE = 16
 """Any change of a single value is an interpolation."""
@@ -193,35 +194,51 @@ def _find_copies(model: nn.Module, followed: list[Tensor]) -> list[list[_Pair]]:
     sources: defaultdict[Shapes, dict[Hashable, list[Tensor]]] = defaultdict(dict)
     for tensors in (tensors for module in model.modules() for tensors in _list_copyable_tensors(module) if tensors):
         sources[_describe_tensors(tensors)][tuple(map(id, tensors))] = tensors
-    # The model's own tensors are no copy, and neither is a second network that an optimizer trains, or its state.
-    excluded = [*followed, *get_tensors(model).values()]
     module_classes = {type(module) for module in model.modules() if next(module.parameters(), None) is not None}
-    lengths, containers = set(map(len, sources)), list[Any]()
-    for part in find_objects({list, dict, OrderedDict, *module_classes, *list_subclasses(Optimizer)}):
-        if type(part) in (list, dict, OrderedDict):
-            if len(part) in lengths and not _TENSOR_CLASSES.isdisjoint(map(type, _list_values(part))):
-                containers.append(part)
-        elif isinstance(part, Optimizer):
-            groups, states = vars(part).get("param_groups", []), _list_values(vars(part).get("state", {}))
-            excluded += [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
-            excluded += [value for state in states if isinstance(state, dict) for value in _list_values(state)]
-        elif "_modules" in vars(part) and not vars(part).get("_initializing"):
-            containers.append(get_tensors(part))
-    addresses = {tensor.data_ptr() for tensor in excluded if _describe_tensor(tensor)}
-    copies, copy_counts = [], Counter[Shapes]()
+    found: list[Any] = find_instances(Optimizer, Tensor, *module_classes)
+    # The model's own tensors are no copy, and neither is a second network that an optimizer trains, or its state.
+    excluded = [*followed, *get_tensors(model).values(), *(parameter.grad for parameter in model.parameters())]
+    for attributes in (vars(part) for part in found if isinstance(part, Optimizer)):
+        groups, states = attributes.get("param_groups", []), list(attributes.get("state", {}).values())
+        excluded += [tensor for group in groups for tensor in group["params"] if tensor.requires_grad]
+        excluded += [value for state in states if isinstance(state, dict) for value in list(state.values())]
+    addresses = {tensor.data_ptr() for tensor in excluded if tensor is not None and _describe_tensor(tensor)}
+    modules = [part for part in found if type(part) in module_classes and "_modules" in vars(part)]
+    states = [get_tensors(module) for module in modules if not vars(module).get("_initializing")]
+    copies = _pair_containers(states, sources, addresses)
+
+    # Each container of a copy has a tensor with the shape of some module's largest parameter.
+    largest = (max(module.parameters(), key=_rank_parameter, default=None) for module in model.modules())
+    probes: dict[Hashable, list[Tensor]] = {_describe_tensor(tensor): [] for tensor in largest if tensor is not None}
+    for part in found:
+        if (shape := _describe_tensor(part)) and shape in probes and part.data_ptr() not in addresses:
+            probes[shape].append(part)
+    probed = [tensor for tensors in probes.values() for tensor in tensors[:_MAX_COPY_COUNT]]
+    containers = [part for part in gc.get_referrers(*probed) if type(part) in (list, dict, OrderedDict)]
+    own_ids, lengths = set(map(id, (found, probed, *probes.values()))), set(map(len, sources))
+    containers = [part for part in containers if len(part) in lengths and id(part) not in own_ids]
+    return copies + _pair_containers(containers, sources, addresses)
+
+
+def _rank_parameter(parameter: Tensor) -> tuple[bool, int]:
+    return parameter.requires_grad, parameter.numel()
+
+
+def _pair_containers(
+    containers: list[Any], sources: Mapping[Shapes, Mapping[Hashable, list[Tensor]]], addresses: set[int]
+) -> list[list[_Pair]]:
+    """Skips the tensors at `addresses`, and adds those that it pairs, so that a copy's parts are no further copies."""
+    copies = []
     for container in sorted(containers, key=len, reverse=True):
         items = _list_items(container)
         shapes = _describe_tensors(tensor for _, tensor in items)
-        if shapes not in sources or copy_counts[shapes] == _MAX_COPY_COUNT:
-            continue
         candidates = [
             [pair for pair in _pair_tensors(container, items, tensors) if pair.first_tensor.data_ptr() not in addresses]
-            for tensors in sources[shapes].values()
+            for tensors in sources.get(shapes, {}).values()
         ]
         candidates = [pairs for pairs in candidates if any(map(_is_testable, pairs))]
         copies += candidates
-        copy_counts[shapes] += bool(candidates)
-        addresses.update(pair.first_tensor.data_ptr() for pairs in candidates for pair in pairs)  # Skips its parts.
+        addresses.update(pair.first_tensor.data_ptr() for pairs in candidates for pair in pairs)
     return copies
 
 
@@ -233,10 +250,6 @@ def _list_copyable_tensors(source: nn.Module) -> list[list[Tensor]]:
     """Returns what a copy of `source` may hold: the state dict, the parameters or the trainable parameters."""
     parameters = list[Tensor](source.parameters())
     return [list(get_tensors(source).values()), parameters, [tensor for tensor in parameters if tensor.requires_grad]]
-
-
-def _list_values(container: Any) -> list[Any]:
-    return list(container.values() if isinstance(container, dict) else container)
 
 
 def _list_items(container: Any) -> list[tuple[Hashable, Any]]:
