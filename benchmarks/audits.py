@@ -85,7 +85,8 @@ def run_once(options: dict) -> dict:
     if stored_paths and "attack" in options:
         audit_options, policy = simulation.options, simulation.policy
         simulation.load_snapshot(stored_paths[-1])
-        simulation.options, simulation.policy = audit_options, policy
+        simulation.options = simulation.auditors.options = audit_options
+        simulation.policy = simulation.auditors.policy = policy
 
     curve, weight_fractions = [], []
     try:

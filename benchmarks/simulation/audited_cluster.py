@@ -62,6 +62,7 @@ class AuditedSimulation(Simulation):
         self.scores = np.ones(worker_count)
         self.replacements: list[tuple] = []
         """(round, worker, reason)"""
+        self.ordered_resets: list[int] = []
         self.max_correction_error = 0.0
         """Of any honest worker in any round, in units of the tolerance."""
         self._is_reset = np.ones(worker_count, np.bool_)
@@ -124,6 +125,7 @@ class AuditedSimulation(Simulation):
             self._restart_worker(worker, self.options.restart_delay)
         standings = self.audit_state.standings
         for worker in np.flatnonzero(~standings.has_valid_state & ~self._is_reset):
+            self.ordered_resets.append(int(worker))
             self.reset_worker(worker)
         self.attack.begin_round(self, step_counts)
         step_counts[(self._return_rounds > self.round_number) | (standings.statuses >= Status.RETIRED)] = 0
@@ -203,6 +205,7 @@ class AuditedSimulation(Simulation):
             "removal_delays": sorted(number - start_round for w, number in removal_rounds.items() if w in members),
             "honest_verdicts": Counter(verdict for _, worker, verdict in verdicts if worker not in members),
             "honest_replacement_count": sum(worker not in members for _, worker, _ in self.replacements),
+            "honest_reset_count": sum(worker not in members for worker in self.ordered_resets),
             "max_correction_error": round(self.max_correction_error, 3),
         }
 

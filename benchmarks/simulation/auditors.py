@@ -22,10 +22,11 @@ class AuditOptions:
     """Whether each auditor reads only one site's shards, if there are enough for every site."""
     replay_duration: float = 1.0
     """Per replayed round, whatever its steps. A real round also has a sync, which a replay does not."""
-    fetch_duration: float = 0.25
-    """Per audit: the part of the start-up and of the state's transfer during which the auditor is idle."""
-    report_delay: float = 0.5
-    """The rest of those, and the result's way to the leader. The auditor can already replay its next audit."""
+    fetch_duration: float = 0.2
+    """Per audit: the part of the start-up and of the state's transfer during which the auditor is idle. Real
+    audits take 1 to 3 s more than the steps of a round of 14 s."""
+    report_delay: float = 0.3
+    """The rest of those, such as 400 MB at 1 Gbit/s. The auditor can already replay its next audit."""
     lost_audit_probability: float = 0.02
     outage_range: tuple[float, float] = (0.0, 0.0)
     """The part of the run in which all auditors are down."""

@@ -30,6 +30,9 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     alert_round_count: int = 20
     size_share: float = 0.5
     """The part of the random picks that follows the shard sizes. The rest follows the capped weights."""
+    max_pick_factor: float = 8.0
+    """A worker's share of the random picks is multiplied by its score, up to this. A pinned round is predictable, so
+    only a random pick finds the round in which a state was forged."""
     always_audited_weight: float = 0.1
     """A worker with a larger share of the weight gets every random pick until its round is under audit."""
     replays_previous_round: bool = True
@@ -44,6 +47,9 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Whether an audit raises no allowance soon after a reset, or after a missing state or a wrong correction."""
     probes_states: bool = True
     """Whether an audit raises an allowance only as far as a round from a cleared state has the same bias."""
+    min_explained_fraction: float = 0.06
+    """If a round from a cleared state has less of a suspect's bias, that worker must reset. A forged state can last for
+    ever and replays exactly, so no exact test exists. For an honest worker this costs only the reset."""
     recovery_decay: float = 0.3
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
     corrections have absorbed the attack, and would go on to apply five times as much of it."""

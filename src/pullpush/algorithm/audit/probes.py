@@ -17,17 +17,17 @@ class Probe(Struct, frozen=True, kw_only=True):
     direction: Floats
     """Scaled so that the projection of that difference is 1."""
     projection: float
-    """Of the clipped sketch."""
+    """Of the sketch under the widest clip."""
     norm: float
-    """Of the clipped sketch."""
+    """Of the same sketch."""
 
 
-def create_probe(sketch: Doubles, change: Doubles) -> Probe:
-    """Takes a clipped sketch, and its difference from the expected one."""
-    norm = float(compute_distances(sketch))
+def create_probe(sketch: Doubles, change: Doubles, clip_ratio: float) -> Probe:
+    """Takes a clipped sketch, its difference from the expected one, and the factor by which a pass may unclip both."""
+    norm = clip_ratio * float(compute_distances(sketch))
     unit = float(compute_distances(change)) + 1e-30
-    direction = (change / unit / unit).astype(np.float32)
-    return Probe(direction=direction, projection=float(multiply_arrays(sketch, direction)), norm=norm)
+    direction = (change / unit / (clip_ratio * unit)).astype(np.float32)
+    return Probe(direction=direction, projection=clip_ratio * float(multiply_arrays(sketch, direction)), norm=norm)
 
 
 def measure_explained_fraction(probe: Probe, cleared_sketch: Floats | None) -> float:

@@ -7,7 +7,7 @@ import numpy as np
 from pullpush.algorithm.audit.inputs import AuditInputs, draw_uniform
 from pullpush.algorithm.audit.state import AuditState
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
-from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays
+from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays, round_rows
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 
 FAST_RATE = 0.15
@@ -15,10 +15,10 @@ SLOW_RATE = 0.05
 """Of each worker's two moving averages of deviations. Its allowances also follow its biases at SLOW_RATE."""
 MAX_ALLOWANCE_RATIO = 1.5
 """Without an audit, an allowance follows a bias only up to this multiple of itself: it grows by 2.5% a round."""
+MAX_CLIP_RATIO = 4.0
+"""The largest factor by which passed audits can widen a worker's clip."""
 MAX_REFERENCE_COUNT = 256
 """A worker is compared with at most this many others, a secret sample, so that time is linear in the fleet."""
-_INTEGER_NORM = 4000
-"""With rounding, a row's norm stays below 2 ** 12, so every partial sum of an inner product is exact in float32."""
 _MIN_MEDIAN_BIAS = 1e-6  # Identical updates have no bias.
 _DEVIATIONS_PER_MEDIAN_DEVIATION = 1.48  # in a normal distribution
 
@@ -30,6 +30,8 @@ class Scores:
     values: Doubles
     """The largest ratio of a bias to its allowance."""
     biases: Doubles
+    clip_factors: Doubles
+    """Under each worker's own limit, which its passed audits may have widened."""
     resemblances: Doubles
     """The largest projection on a failed worker's signature, in robust standard deviations of all projections."""
     changes: Floats
@@ -62,8 +64,7 @@ def _compute_group_biases(rows: Floats, references: Indices, group_size: int) ->
     neighbor_count = min(round((group_size - 1) * len(references) / len(rows)), len(references) - 1)
     if not neighbor_count:
         return squared_norms, squared_norms
-    units = (np.sqrt(squared_norms) / _INTEGER_NORM + 1e-20).astype(np.float32)
-    integers = np.rint(rows / units[:, None])
+    integers, units = round_rows(rows)
     products = integers @ integers[references].T  # exact, so it does not depend on the order in which BLAS sums
     products *= units[references]
     products[references, np.arange(len(references))] = -np.inf
@@ -93,8 +94,11 @@ def _compute_resemblances(rows: Floats, signatures: Floats) -> Doubles:
     return resemblances
 
 
-def update_scores(state: AuditState, inputs: AuditInputs, sketches: Doubles, group_size: int, secret: bytes) -> Scores:
-    """Takes the clipped sketches. Advances the moving averages and the allowances in the tables of `state`."""
+def update_scores(
+    state: AuditState, inputs: AuditInputs, clip_factors: Doubles, group_size: int, secret: bytes
+) -> Scores:
+    """Takes the factors of the fleet's clip. Advances the moving averages and the allowances in `state`."""
+    sketches = inputs.sealed.sketches * clip_factors[:, None]
     workers, histories, allowances = inputs.sealed.workers, state.histories, state.standings.allowances
     references = _select_references(len(workers), inputs.round_number, secret)
     deviations, unit = _compute_deviations(sketches, inputs.sealed.step_fractions, references)
@@ -103,13 +107,16 @@ def update_scores(state: AuditState, inputs: AuditInputs, sketches: Doubles, gro
     changes = deviations - baselines
     biases = compute_biases(changes, averages - baselines, references, group_size)
     limits = 1 + allowances[workers]
-    scores = np.maximum((biases / limits).max(axis=1), 1e-6)
+    scores = np.maximum((biases / limits[:, :-1]).max(axis=1), 1e-6)
+    biases = np.column_stack([biases, 1 / np.square(np.maximum(clip_factors, 1 / MAX_CLIP_RATIO))])
 
     # Nothing is verified without an auditor, so a worker must not be able to make a change its usual behavior.
     rates = SLOW_RATE * inputs.has_auditor[workers]
     # The baseline does not follow a change that is far above the allowance, or it would hide that change.
     baselines += (rates * np.minimum(MAX_ALLOWANCE_RATIO / scores, 1)).astype(np.float32)[:, None] * changes
-    allowances[workers] += rates[:, None] * (np.clip(biases, 1, MAX_ALLOWANCE_RATIO * limits) - limits)
+    max_biases = np.column_stack([MAX_ALLOWANCE_RATIO * limits[:, :-1], limits[:, -1]])  # Only audits widen a clip.
+    allowances[workers] += rates[:, None] * (np.clip(biases, 1, max_biases) - limits)
     histories.averages[workers], histories.baselines[workers] = averages, baselines
     resemblances = np.maximum(*(_compute_resemblances(rows, state.signatures) for rows in (changes, averages)))
-    return Scores(scores, biases, resemblances, changes, unit)
+    own_clip_factors = np.minimum(clip_factors * np.sqrt(limits[:, -1]), 1)
+    return Scores(scores, biases, own_clip_factors, resemblances, changes, unit)

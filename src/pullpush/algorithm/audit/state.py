@@ -15,7 +15,8 @@ from pullpush.algorithm.rules.filter_state import MAX_TENSOR_SUM_COUNT
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE
 from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
 
-BIAS_COUNT = 3
+BIAS_COUNT = 4
+"""Those of `scores.compute_biases`, and the squared ratio of the update's norm to the clip's limit."""
 CORRECTION_SKETCH_SIZE = 8
 """Values per tensor. A forged correction must hide from all tensors' values, whose projection is secret."""
 

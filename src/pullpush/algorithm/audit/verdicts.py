@@ -84,6 +84,8 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
         if audit.is_tensor_filtered:
             round_count = int(fraction * policy.tensor_exemption_round_count)
             standings.tensor_exemption_ends[worker] = state.round_number + round_count
+    if cleared_sketch is not None and fraction < policy.min_explained_fraction:
+        standings.has_valid_state[worker] = False
     return replace(state, standings=standings)
 
 

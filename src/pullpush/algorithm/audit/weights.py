@@ -113,7 +113,6 @@ def _create_evidence(
     *,
     scores: Scores,
     corrections: ExpectedCorrections,
-    clip_factors: Doubles,
     sketches: Doubles,
     is_tensor_filtered: Mask,
 ) -> Evidence:
@@ -125,7 +124,7 @@ def _create_evidence(
     suspicions = np.maximum(scores.values, TENSOR_SUSPECT_SCORE * is_tensor_filtered)
     if policy.ranks_unclipped:
         # The whole upload enters the drift correction, which sends it again in later rounds that replay exactly.
-        suspicions *= np.square(corrections.gain_ratios / np.maximum(clip_factors, 1e-6))
+        suspicions *= np.square(corrections.gain_ratios / np.maximum(scores.clip_factors, 1e-6))
     cleared_resemblances = policy.suspect_score * standings.cleared_resemblances[workers]
     is_similar = scores.resemblances > np.maximum(policy.suspect_resemblance, cleared_resemblances)
     excesses = (suspicions - 1) * (suspicions > policy.suspect_score) + scores.resemblances * is_similar
@@ -135,24 +134,28 @@ def _create_evidence(
     is_distrusted &= inputs.round_number <= standings.voided_rounds[workers] + DISTRUST_ROUND_COUNT
     is_distrusted |= histories.reset_rates[workers] > DISTRUST_RESET_RATE
     is_distrusted &= policy.distrusts_resets
-    # Only a bias that both replayed rounds have counts, so that a single odd round needs no probe.
-    biases = np.minimum(scores.biases, histories.last_biases[workers]) * ~is_distrusted[:, None]
-    is_tensor_filtered = is_tensor_filtered & ~is_distrusted
+    # Only a bias that both replayed rounds have counts, so that a single odd round needs no probe. In the run's first
+    # round no worker has a state that it could have forged.
+    is_first = inputs.is_reset & (state.aggregate_count == 0)
+    biases = np.where(is_first[:, None], scores.biases, np.minimum(scores.biases, histories.last_biases[workers]))
     needs_probe = is_tensor_filtered | (biases > policy.suspect_score * (1 + standings.allowances[workers])).any(axis=1)
+    ratios = np.sqrt(scores.biases[:, -1]).tolist()
     probes = {
-        int(workers[index]): create_probe(sketches[index], scores.changes[index].astype(np.float64) * scores.unit)
-        for index in np.flatnonzero(needs_probe & policy.probes_states)
+        int(workers[row]): create_probe(
+            sketches[row], scores.unit * scores.changes[row].astype(np.float64), ratios[row]
+        )
+        for row in np.flatnonzero(needs_probe & ~is_first & policy.probes_states)
     }
     return Evidence(
         round_number=inputs.round_number,
         workers=workers.copy(),
         previous_rounds=histories.last_rounds[workers] * ~inputs.is_reset,
         nominal_weights=nominal_weights,
-        pick_shares=pick_shares,
+        pick_shares=pick_shares * np.clip(scores.values, 1, policy.max_pick_factor),
         priorities=pick_shares * np.square(excesses),
-        biases=biases,
+        biases=biases * ~is_distrusted[:, None],
         resemblances=scores.resemblances,
-        is_tensor_filtered=is_tensor_filtered,
+        is_tensor_filtered=is_tensor_filtered & ~is_distrusted,
         corrections=corrections.sketches,
         correction_scales=corrections.scales,
         probes=probes,
@@ -182,7 +185,7 @@ def weigh_round(
     # Scores
     clip = compute_clip(sealed.squared_norms, byzantine_count)
     sketches = sealed.sketches * clip.factors[:, None]
-    scores = update_scores(state, inputs, sketches, max(group_size, 1), secret)
+    scores = update_scores(state, inputs, clip.factors, max(group_size, 1), secret)
 
     # Weights
     hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
@@ -196,7 +199,7 @@ def weigh_round(
         tensor_trust = _compute_tensor_trust(state, inputs, sketches, factors, trust, group_size)
         tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
     damping = FilterState(state.damping, worker_count=1, tensor_count=0)
-    result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, clip.factors, tensor_factors)
+    result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, scores.clip_factors, tensor_factors)
 
     # Evidence
     is_recovering = state.failure_round and inputs.round_number <= state.failure_round + policy.recovery_round_count
@@ -209,7 +212,6 @@ def weigh_round(
         policy,
         scores=scores,
         corrections=corrections,
-        clip_factors=clip.factors,
         sketches=sketches,
         is_tensor_filtered=tensor_trust.min(axis=1) < TENSOR_SUSPECT_TRUST,
     )
