@@ -35,7 +35,14 @@ RESULTS_PATH = Path(__file__).parent / "results" / "audits.jsonl"
 REPORTED_SEEDS = (70, 71, 72)
 _SNAPSHOT_TENTHS = (3, 7, 9)
 _ATTACK_NAMES = {field.name for kind in (AttackOptions, Strategy) for field in fields(kind)}
-_FAULT_NAMES = {"spare_fraction", "spare_delay", "recovery_decay", "recovery_round_count"}
+_FAULT_NAMES = {
+    "spare_fraction",
+    "spare_delay",
+    "recovery_decay",
+    "recovery_round_count",
+    "clears_velocity",
+    "quarantines_similar_workers",
+}
 """Options that have no effect before the first attack or crash."""
 
 

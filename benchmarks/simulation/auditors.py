@@ -98,8 +98,8 @@ class AuditorPool:
         if any(stored is None or stored.is_withheld for stored in rounds):
             return ReplayResult(Outcome.MISSING_STATE), 1  # The auditor waits that long for the state.
         for index, stored in enumerate(rounds):
-            if stored.is_forged:
-                return ReplayResult(Outcome.MISMATCH, audit.rounds[index]), index + 1
+            if stored.is_forged:  # Before a second replay, its auditor must match some other worker's round.
+                return ReplayResult(Outcome.MISMATCH, audit.rounds[index]), index + 1 + audit.has_mismatched
         if (sketches := rounds[-1].correction_sketches) is None:
             sketches = np.pad(audit.correction, ((0, 0), (0, TENSOR_SKETCH_SIZE - audit.correction.shape[1])))
         return ReplayResult(Outcome.MATCH, None, sketches, rounds[-1].cleared_sketch), len(rounds) + bool(audit.probe)

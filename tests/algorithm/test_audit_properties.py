@@ -135,7 +135,7 @@ for worker_count in (50, 300):
         if (audit_id := fleet.assign_audit()) is not None:
             fleet.finish_audit(audit_id, Outcome.MATCH if number % 4 else Outcome.MISMATCH)
         digest.update(fleet.audited_round.result.weights.tobytes() + encode_state(fleet.state))
-    assert len(fleet.state.signatures) and (fractions < 0.5).any()
+    assert fleet.state.signature.any() and (fractions < 0.5).any()
 print(digest.hexdigest())
 """
 

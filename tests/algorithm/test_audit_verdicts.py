@@ -138,8 +138,9 @@ def test_incomplete_result_is_refused(fleet):
 
 def test_workers_that_resemble_a_failed_one_become_suspects():
     fleet = AuditFleet(suspect_share=0.0)
-    shifts = dict.fromkeys(range(4), 0.25)
-    fleet.run_rounds(80, shifts=shifts)
+    fleet.run_rounds(30)
+    shifts = dict.fromkeys(range(4), 0.2)
+    fleet.run_rounds(10, shifts=shifts)
     assert not {1, 2, 3} & fleet.state.pins.keys()
     fleet.audit_worker(0, Outcome.MISSING_STATE)
     fleet.run_rounds(2, shifts=shifts)
@@ -230,3 +231,46 @@ def test_spares_go_to_convictions_first_and_then_to_the_largest_shards(fleet):
     fleet.run_rounds(20, absent=[1, 2])
     convict_worker(fleet, 0)
     assert [worker for worker, _ in list_replacements(fleet.state, np.arange(1.0, 41), fleet.policy)] == [0, 2, 1]
+
+
+def test_withheld_state_has_no_weight_and_no_audit_until_it_is_reset(fleet):
+    assert fleet.audit_worker(0, Outcome.MISSING_STATE) == Verdict.SUSPENDED
+    assert fleet.run_rounds(5)[0] == 0
+    assert fleet.assign_audit(0) is None
+
+
+@pytest.mark.parametrize(("outcome", "expected"), [(Outcome.MISMATCH, Verdict.REPEAT), (Outcome.MATCH, Verdict.NONE)])
+def test_wrong_correction_does_not_cancel_the_audit_of_a_later_strike(fleet, outcome, expected):
+    audit_id = fleet.assign_audit(0)
+    fleet.run_rounds(shifts={0: 3})
+    fleet.run_rounds()
+    assert fleet.finish_audit(audit_id, correction_error=1.0) == Verdict.RESET
+    assert fleet.audit_worker(0, outcome, correction_error=1.0) == expected
+    assert fleet.state.standings.correction_failure_counts[0] == 1
+
+
+@pytest.mark.parametrize(("failed_count", "has_weight"), [(4, False), (5, True)])
+def test_up_to_f_workers_lose_their_weight_at_the_second_wrong_correction(fleet, failed_count, has_weight):
+    workers = list(range(failed_count))
+    for _ in range(2):
+        assert {fleet.audit_worker(worker, correction_error=1.0) for worker in workers} == {Verdict.RESET}
+        fleet.run_rounds(resets=workers)
+        fleet.run_rounds()
+        for worker in workers:
+            while fleet.audit_worker(worker) != Verdict.PASSED:
+                pass
+        fractions = fleet.run_rounds(40)
+    assert (fractions[0] > 0.5) == has_weight
+    failure_round = fleet.state.failure_round
+    assert fleet.audit_worker(0, correction_error=1.0) == Verdict.RESET
+    assert fleet.state.failure_round == failure_round
+
+
+def test_random_picks_follow_the_scores():
+    fleet = AuditFleet(suspect_share=0.0)
+    fleet.run_rounds(10)
+    fleet.run_rounds(4, shifts={0: 3})
+    states = (assign_audit(fleet.state, np.ones(40, bool), fleet.policy, key.to_bytes(16))[0] for key in range(1000))
+    audits = [state.running_audits[0] for state in states]
+    assert not any(audit.is_suspect for audit in audits)
+    assert 100 < sum(audit.worker == 0 for audit in audits) < 200  # An equal share is 25.

@@ -229,3 +229,61 @@ def test_invalid_calls_name_the_cause():
         fleet.run_rounds()
     with pytest.raises(ValueError, match="secret has 4 bytes"):
         AuditFleet(secret=b"1234").run_rounds()
+
+
+def test_only_the_round_after_a_failed_audit_clears_the_velocity():
+    fleet = AuditFleet()
+    fleet.run_rounds(5)
+    flags = []
+    for outcome in (Outcome.MATCH, Outcome.MISMATCH, Outcome.MATCH):
+        fleet.audit_worker(len(flags), outcome)
+        fleet.run_rounds()
+        flags.append(fleet.audited_round.result.clears_velocity)
+    assert flags == [False, True, False]
+
+
+@pytest.mark.parametrize("similar_count", [3, 8])
+def test_at_most_f_workers_that_resemble_a_failed_one_have_no_weight_until_they_pass(similar_count):
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(30)
+    shifts = dict.fromkeys(range(similar_count + 1), 0.2)
+    assert fleet.run_rounds(10, shifts=shifts).min() > 0.9
+    fleet.audit_worker(0, Outcome.MISMATCH)
+    fractions = fleet.run_rounds(2, shifts=shifts)
+    quarantined = np.flatnonzero((fractions > 0) & (fractions < 1e-6))
+    assert len(quarantined) == min(similar_count, 4) and quarantined.max() <= similar_count
+    assert fleet.audit_worker(quarantined[0]) == Verdict.PASSED
+    assert fleet.run_rounds(shifts=shifts)[quarantined[0]] > 0.9
+
+
+def test_first_round_raises_an_allowance_without_a_probe():
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(2, shifts=dict.fromkeys(range(4), 1))
+    assert (fleet.state.pins[0].rounds, fleet.state.pins[0].probe) == ((1,), None)
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    assert fleet.state.standings.allowances[0].max() > 1
+
+
+@pytest.mark.parametrize(("length_factor", "min_norm", "max_norm"), [(1, 4, 5.5), (0.1, 0, 1.3)])
+def test_passed_audit_widens_the_clip_only_for_a_length_that_a_cleared_state_gives(length_factor, min_norm, max_norm):
+    fleet = AuditFleet(suspect_share=1.0, hold_score=1e9)
+    fleet.run_rounds(10)
+    assert 10 * fleet.run_rounds(4, shifts={0: 10})[0] < 1.4
+    audit_id = fleet.assign_audit(0)
+    fleet.run_rounds(shifts={0: 10})
+    fleet.finish_audit(audit_id)
+    fleet.sketches[fleet.state.pins[0].rounds[-1], 0] *= length_factor
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    assert min_norm <= 10 * fleet.run_rounds(shifts={0: 10})[0] < max_norm
+
+
+@pytest.mark.parametrize("has_reset", [False, True])
+def test_bias_that_a_cleared_state_lacks_requires_a_reset(has_reset):
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(10)
+    fleet.run_rounds(resets=[0] * has_reset)
+    fleet.run_rounds(4, shifts=dict.fromkeys(range(4), 1))
+    fleet.sketches[fleet.state.pins[0].rounds[-1], 0] = fleet.create_inputs().sealed.sketches[0]
+    assert [fleet.audit_worker(worker) for worker in (0, 1)] == [Verdict.PASSED] * 2
+    assert (fleet.run_rounds()[:2] > 0).tolist() == [False, True]
+    assert fleet.run_rounds(resets=[0])[0] > 0

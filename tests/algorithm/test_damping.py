@@ -13,7 +13,7 @@ def train_quadratic(rule, contractions, momentum=0.9):
     for _ in range(150):
         updates = fleet.draw_sketches() - contractions * model
         result = fleet.compute_weights(updates)
-        rate = OuterCoefficients(1.3, momentum).damp_rate(result.rate_factor).rate
+        rate = OuterCoefficients(1.3, momentum).damp_step(result.rate_factor).rate
         aggregate = result.weights[:, 0] @ updates
         velocity = momentum * velocity + aggregate
         model += rate * (aggregate + momentum * velocity)
@@ -55,7 +55,7 @@ def test_model_of_workers_that_converge_within_a_round_has_less_noise_than_one_u
     ("rate", "momentum", "expected"), [(1, 0, 1), (0.5, 0, 0.5), (1.3, 0.5, 0.5), (1.3, 0.9, 0.26)]
 )
 def test_damping_stops_at_the_gain_of_a_plain_average(rate, momentum, expected):
-    assert OuterCoefficients(rate, momentum).damp_rate(0.2)[:2] == pytest.approx((expected, momentum))
+    assert OuterCoefficients(rate, momentum).damp_step(0.2)[:2] == pytest.approx((expected, momentum))
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 4])

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from pullpush.algorithm.audit.inputs import Mask, draw_uniform
 from pullpush.algorithm.audit.policy import AuditPolicy
-from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status
+from pullpush.algorithm.audit.state import Audit, AuditState, Evidence, Status, has_recent_failure
 
 RETAINED_STATE_COUNT = 5
 """A worker keeps the starting states of its last contributions, this many with the one in progress. That covers every
@@ -77,8 +77,7 @@ def _select_audit(state: AuditState, is_readable: Mask, policy: AuditPolicy, sec
     audited_workers = [audit.worker for audit in running_audits if evidence.round_number in audit.rounds]
     is_candidate = _find_auditable(state, evidence) & is_readable[evidence.workers]
     is_candidate &= ~np.isin(evidence.workers, audited_workers)
-    is_alert = state.failure_round is not None and state.round_number <= state.failure_round + policy.alert_round_count
-    is_alert |= state.round_number <= policy.warmup_round_count
+    is_alert = has_recent_failure(state, policy.alert_round_count) or state.round_number <= policy.warmup_round_count
     kind_draw, worker_draw = draw_uniform(secret, f"pick {state.round_number} {state.audit_count}", 2)
     suspect_share = policy.alert_suspect_share if is_alert else policy.suspect_share
     if not is_candidate.any() or (top_pin and kind_draw < suspect_share):

@@ -22,7 +22,7 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     suspect_score: float = 1.3
     """Above this score, a round is pinned."""
     suspect_resemblance: float = 3.0
-    """So is a round with a higher resemblance to a worker that has failed an audit."""
+    """So is a round with a higher resemblance to the workers that have failed an audit."""
     suspect_share: float = 0.25
     """The probability that a pick goes to the top suspect, if there is one."""
     alert_suspect_share: float = 0.8
@@ -54,5 +54,10 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
     corrections have absorbed the attack, and would go on to apply five times as much of it."""
     recovery_round_count: int = 2
+    clears_velocity: bool = True
+    """Whether the round after a failed audit has no outer momentum. Most of an aggregate's effect is still in the
+    velocity when its verdict arrives, so this takes back the recent rounds of all attackers, convicted or not."""
+    quarantines_similar_workers: bool = True
+    """Whether the f workers that most resemble the failed ones have no weight in an alert, until they pass an audit."""
     replaces_irregular_workers: bool = True
     """Whether spares take over from workers that keep missing rounds, resetting or taking few steps."""

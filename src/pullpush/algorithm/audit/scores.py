@@ -33,7 +33,7 @@ class Scores:
     clip_factors: Doubles
     """Under each worker's own limit, which its passed audits may have widened."""
     resemblances: Doubles
-    """The largest projection on a failed worker's signature, in robust standard deviations of all projections."""
+    """The projection of its change on `AuditState.signature`, in robust standard deviations of all projections."""
     changes: Floats
     """Each sketch's difference from what is usual for its worker, in multiples of `unit`."""
     unit: float
@@ -84,14 +84,11 @@ def compute_biases(changes: Floats, recent_changes: Floats, references: Indices,
     return relative_biases
 
 
-def _compute_resemblances(rows: Floats, signatures: Floats) -> Doubles:
-    if not len(signatures):
-        return np.zeros(len(rows))
-    projections = multiply_arrays(rows, signatures.T).astype(np.float64)
-    projections -= np.median(projections, axis=0)
-    projections /= _DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(projections), axis=0) + 1e-12
-    resemblances: Doubles = np.maximum(projections.max(axis=1), 0)
-    return resemblances
+def _compute_resemblances(rows: Floats, signature: Floats) -> Doubles:
+    projections = multiply_arrays(rows, signature).astype(np.float64)
+    projections -= np.median(projections)
+    projections /= _DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(projections)) + 1e-12
+    return np.maximum(projections, 0)
 
 
 def update_scores(
@@ -117,6 +114,7 @@ def update_scores(
     max_biases = np.column_stack([MAX_ALLOWANCE_RATIO * limits[:, :-1], limits[:, -1]])  # Only audits widen a clip.
     allowances[workers] += rates[:, None] * (np.clip(biases, 1, max_biases) - limits)
     histories.averages[workers], histories.baselines[workers] = averages, baselines
-    resemblances = np.maximum(*(_compute_resemblances(rows, state.signatures) for rows in (changes, averages)))
+    rows = changes, averages - baselines
+    resemblances = np.maximum(*(_compute_resemblances(values, state.signature) for values in rows))
     own_clip_factors = np.minimum(clip_factors * np.sqrt(limits[:, -1]), 1)
     return Scores(scores, biases, own_clip_factors, resemblances, changes, unit)

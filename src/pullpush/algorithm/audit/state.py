@@ -151,8 +151,8 @@ class AuditState(Struct, frozen=True, kw_only=True):
     """By audit id."""
     audit_count: int = 0
     """The audits started so far, and the next id."""
-    signatures: Floats
-    """Recent deviations of the workers that last failed an audit, a sketch per row."""
+    signature: Floats
+    """A decaying sum of `averages - baselines` over the workers that have failed an audit, as of each failure."""
     failure_round: int | None = None
     """The value of `round_number` when an audit last failed."""
     convicted_workers: tuple[int, ...] = ()
@@ -197,8 +197,8 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         correction_failure_counts=create_rows(dtype=np.int64),
         unaudited_round_counts=create_rows(dtype=np.int64),
     )
-    signatures = np.zeros((0, SKETCH_SIZE), np.float32)
-    return AuditState(histories=histories, standings=standings, damping=EMPTY_RULE_STATE, signatures=signatures)
+    signature = np.zeros(SKETCH_SIZE, np.float32)
+    return AuditState(histories=histories, standings=standings, damping=EMPTY_RULE_STATE, signature=signature)
 
 
 _Table = TypeVar("_Table", Histories, Standings)
@@ -212,6 +212,11 @@ def copy_table(table: _Table, worker_count: int = 0) -> _Table:
         added_rows = np.zeros((max(worker_count - len(rows), 0), *rows.shape[1:]), rows.dtype)
         arrays[name] = np.concatenate([rows, added_rows])
     return replace(table, **arrays)
+
+
+def has_recent_failure(state: AuditState, round_count: int) -> bool:
+    """Returns whether the state's round is at most `round_count` rounds after a failed audit."""
+    return state.failure_round is not None and state.round_number <= state.failure_round + round_count
 
 
 def void_audits(state: AuditState, worker: int) -> AuditState:

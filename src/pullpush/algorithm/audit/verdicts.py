@@ -15,7 +15,8 @@ from pullpush.algorithm.kernels import Floats
 
 MAX_FAILURE_COUNT = 2
 """At this many missing states, or wrong corrections, a worker loses its index to a spare."""
-MAX_SIGNATURE_COUNT = 32
+SIGNATURE_DECAY = 0.9
+"""Per failed audit. In a sum, what the failed workers share outgrows the noise of each."""
 DEGRADED_ROUND_COUNT = 50
 """A run is degraded once a shard has had no auditor for this many rounds."""
 
@@ -53,8 +54,9 @@ class Verdict(StrEnum):
     """The audit was lost or void, or its two replays disagree."""
     REPEAT = "repeat"
     SUSPENDED = "suspended"
+    """For a missing state. With this and the next, the worker is suspended and must reset its state."""
     RESET = "reset"
-    """The worker is suspended, and must reset its state."""
+    """For a wrong correction."""
     RETIRED = "retired"
     CONVICTED = "convicted"
 
@@ -67,9 +69,9 @@ def _set_status(state: AuditState, worker: int, status: Status) -> AuditState:
 
 def _raise_alert(state: AuditState, worker: int) -> AuditState:
     """Makes suspects of the workers that resemble `worker`."""
-    average = state.histories.averages[worker]
-    signatures = np.vstack([state.signatures, average, average - state.histories.baselines[worker]])
-    return replace(state, signatures=signatures[-MAX_SIGNATURE_COUNT:], failure_round=state.round_number)
+    change = state.histories.averages[worker] - state.histories.baselines[worker]
+    signature = np.float32(SIGNATURE_DECAY) * state.signature + change
+    return replace(state, signature=signature, failure_round=state.round_number)
 
 
 def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, policy: AuditPolicy) -> AuditState:
@@ -90,9 +92,15 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
 
 
 def _apply_failure(state: AuditState, worker: int, *, is_state_missing: bool) -> tuple[AuditState, Verdict]:
-    state = void_audits(state, worker)  # One crash must count once, however many of its rounds were picked.
+    if is_state_missing:  # One crash must count once, however many of its rounds were picked.
+        state = void_audits(state, worker)
+    # An alert slows the run, and without a spare a worker can send any number of wrong corrections.
+    if is_state_missing or state.standings.correction_failure_counts[worker] < MAX_FAILURE_COUNT:
+        state = _raise_alert(state, worker)
     standings = copy_table(state.standings)
     standings.statuses[worker] = Status.SUSPENDED
+    standings.has_valid_state[worker] = False  # A withheld state may have been forged, and its successors replay.
+    standings.voided_rounds[worker] = state.round_number
     verdict = Verdict.SUSPENDED if is_state_missing else Verdict.RESET
     if is_state_missing:
         standings.missing_state_counts[worker] += 1
@@ -100,7 +108,6 @@ def _apply_failure(state: AuditState, worker: int, *, is_state_missing: bool) ->
             standings.statuses[worker], verdict = Status.RETIRED, Verdict.RETIRED
     else:
         standings.correction_failure_counts[worker] += 1
-        standings.has_valid_state[worker] = False
     return replace(state, standings=standings), verdict
 
 
@@ -124,7 +131,7 @@ def apply_result(
             state = replace(state, pins=state.pins | {worker: audit})
         return state, Verdict.NONE
     if outcome == Outcome.MISSING_STATE:
-        return _apply_failure(_raise_alert(state, worker), worker, is_state_missing=True)
+        return _apply_failure(state, worker, is_state_missing=True)
     if outcome == Outcome.MISMATCH and audit.has_mismatched:
         state = replace(state, convicted_workers=tuple(sorted({*state.convicted_workers, worker})))
         return _set_status(state, worker, Status.CONVICTED), Verdict.CONVICTED
@@ -134,8 +141,10 @@ def apply_result(
         return replace(state, pins=state.pins | {worker: repeat}), Verdict.REPEAT
     if audit.has_mismatched:  # One of the two auditors is faulty, so a later round decides.
         return _set_status(state, worker, Status.SUSPENDED), Verdict.NONE
+    if audit.rounds[-1] <= state.standings.voided_rounds[worker]:  # It has been ordered to reset since that round.
+        return state, Verdict.NONE
     if correction_sketches is None or not measure_correction_error(audit, correction_sketches) <= 1:
-        return _apply_failure(_raise_alert(state, worker), worker, is_state_missing=False)
+        return _apply_failure(state, worker, is_state_missing=False)
     return _apply_pass(state, audit, result.cleared_sketch, policy), Verdict.PASSED
 
 

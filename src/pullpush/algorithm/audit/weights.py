@@ -1,5 +1,6 @@
 """One round of the audited rule: the clip, the scores, the weights, and the evidence for later verdicts."""
 
+import dataclasses
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,7 +13,8 @@ from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.audit.probes import create_probe
 from pullpush.algorithm.audit.scores import Scores, update_scores
 from pullpush.algorithm.audit.spares import update_irregularities
-from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table
+from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table, has_recent_failure
+from pullpush.algorithm.audit.verdicts import MAX_FAILURE_COUNT
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.rules.clipping import compute_clip
 from pullpush.algorithm.rules.filter_state import FilterState
@@ -106,6 +108,32 @@ def _compute_tensor_trust(
     return tensor_trust
 
 
+def _find_similar(state: AuditState, inputs: AuditInputs, policy: AuditPolicy, scores: Scores) -> Mask:
+    cleared_resemblances = policy.suspect_score * state.standings.cleared_resemblances[inputs.sealed.workers]
+    return scores.resemblances > np.maximum(policy.suspect_resemblance, cleared_resemblances)
+
+
+def _compute_trust(
+    state: AuditState, inputs: AuditInputs, policy: AuditPolicy, scores: Scores, is_weightless: Mask, group_size: int
+) -> Doubles:
+    """Returns the part of its weight that each contribution keeps until audits decide."""
+    sealed = inputs.sealed
+    hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
+    trust: Doubles = np.square(np.minimum(hold_score / scores.values, 1))
+    reset_rates = state.histories.reset_rates[sealed.workers]
+    trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
+    # More than f wrong corrections include an honest worker's, so the check's tolerance is then at fault.
+    has_failed = state.standings.correction_failure_counts[sealed.workers] >= MAX_FAILURE_COUNT
+    trust[has_failed & (has_failed.sum() <= group_size)] = 0
+    if policy.quarantines_similar_workers and has_recent_failure(state, policy.alert_round_count):
+        # Auditors need many rounds for f suspects. A heavy shard is audited at once, and its absence is costly.
+        is_candidate = _find_similar(state, inputs, policy, scores) & ~is_weightless
+        is_candidate &= sealed.shard_weights <= policy.always_audited_weight * sealed.shard_weights.sum()
+        ranking = np.argsort(-scores.resemblances, kind="stable")
+        trust[ranking[is_candidate[ranking]][:group_size]] = 0
+    return np.maximum(trust, _MIN_TRUST)
+
+
 def _create_evidence(
     state: AuditState,
     inputs: AuditInputs,
@@ -125,8 +153,7 @@ def _create_evidence(
     if policy.ranks_unclipped:
         # The whole upload enters the drift correction, which sends it again in later rounds that replay exactly.
         suspicions *= np.square(corrections.gain_ratios / np.maximum(scores.clip_factors, 1e-6))
-    cleared_resemblances = policy.suspect_score * standings.cleared_resemblances[workers]
-    is_similar = scores.resemblances > np.maximum(policy.suspect_resemblance, cleared_resemblances)
+    is_similar = _find_similar(state, inputs, policy, scores)
     excesses = (suspicions - 1) * (suspicions > policy.suspect_score) + scores.resemblances * is_similar
 
     # A worker can cause a large bias at will, through a reset or in rounds whose states it has withheld.
@@ -188,10 +215,7 @@ def weigh_round(
     scores = update_scores(state, inputs, clip.factors, max(group_size, 1), secret)
 
     # Weights
-    hold_score = policy.hold_score * max(policy.warmup_round_count / inputs.round_number, 1)
-    trust = np.maximum(np.square(np.minimum(hold_score / scores.values, 1)), _MIN_TRUST)
-    reset_rates = state.histories.reset_rates[sealed.workers]
-    trust *= np.square(policy.max_reset_rate / np.maximum(reset_rates, policy.max_reset_rate))
+    trust = _compute_trust(state, inputs, policy, scores, is_weightless, group_size)
     tensor_factors = clip.compute_tensor_factors(clip.factors)
     tensor_trust = np.ones_like(tensor_factors)
     if group_size and policy.filters_tensors:
@@ -200,10 +224,10 @@ def weigh_round(
         tensor_factors *= normalize_tensor_trust(tensor_trust, trust * ~is_weightless * sealed.shard_weights)
     damping = FilterState(state.damping, worker_count=1, tensor_count=0)
     result = compute_weighted_mean(sealed, damping, trust * ~is_weightless, scores.clip_factors, tensor_factors)
+    result = dataclasses.replace(result, clears_velocity=policy.clears_velocity and has_recent_failure(state, 1))
 
     # Evidence
-    is_recovering = state.failure_round and inputs.round_number <= state.failure_round + policy.recovery_round_count
-    correction_factor = policy.recovery_decay if is_recovering else 1.0
+    correction_factor = policy.recovery_decay if has_recent_failure(state, policy.recovery_round_count) else 1.0
     tolerance = policy.correction_tolerance * result.spread
     corrections = update_corrections(state.histories, inputs, settings, result.weights, correction_factor, tolerance)
     evidence = _create_evidence(

@@ -19,9 +19,10 @@ class OuterCoefficients(NamedTuple):
     rebased_layers: RebasedLayers | None = None
     """Unless it is None, the round makes this rebase instead of an outer step."""
 
-    def damp_rate(self, factor: float) -> "OuterCoefficients":
+    def damp_step(self, factor: float, *, clears_velocity: bool = False) -> "OuterCoefficients":
         """Multiplies the rate by `factor`, but does not lower the gain `rate / (1 - momentum)` to less than 1."""
-        return self._replace(rate=max(factor * self.rate, min(self.rate, 1 - self.momentum)))
+        rate = max(factor * self.rate, min(self.rate, 1 - self.momentum))
+        return self._replace(rate=rate, momentum=0.0 if clears_velocity else self.momentum)
 
 
 class OuterOptimizer(ABC):

@@ -7,6 +7,7 @@ from pullpush.algorithm.rules.interface import AggregationRule, RuleInputs, Rule
 class AuditedRule(AggregationRule):
     """Weights by the capped shard sizes, and relies on replays to remove attackers."""
 
+    version = 2
     caps_shard_weights = True
 
     def compute_weights(self, inputs: RuleInputs, state: Floats) -> RuleResult:

@@ -59,6 +59,8 @@ class RuleResult:
     """Multiplies this round's outer rate. It is below 1 if the outer step has been oscillating."""
     lowest_weight_fractions: Doubles | None = None
     """The lowest such part in any tensor, if it can be below `weight_fractions`. Records store it as `lowest_trust`."""
+    clears_velocity: bool = False
+    """Whether this round's outer step has a momentum of 0, which drops what earlier aggregates have yet to apply."""
 
 
 class AggregationRule(ABC):

@@ -107,7 +107,7 @@ class Attempt:
             self.rule_result = result
             self._coefficients = slicing.outer_optimizer.compute_coefficients(
                 slicing.manifest.get_algorithm(config), schedule_round, config.run.rounds
-            ).damp_rate(self.rule_result.rate_factor)
+            ).damp_step(result.rate_factor, clears_velocity=result.clears_velocity)
         has_weight = self.rule_result.weights.any(axis=1)
         self.contributors: list[int] = workers[has_weight].tolist()
         self._weights = self.rule_result.weights[has_weight]
