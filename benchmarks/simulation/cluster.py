@@ -78,6 +78,7 @@ class Simulation:
         self.round_number = 0
         self.spread = 0.0
         self.rate_factor = 1.0
+        self._clears_velocity = False
         self.model = network.initial_parameters.copy()
         self.rule_state = EMPTY_RULE_STATE
         self._sum_residuals: dict[int, Bytes] = {}
@@ -181,7 +182,7 @@ class Simulation:
         result = self._compute_weights(inputs)
         self.rule_state = result.state
         self.spread = result.spread
-        self.rate_factor = result.rate_factor
+        self.rate_factor, self._clears_velocity = result.rate_factor, result.clears_velocity
         self.weight_fractions[:] = np.nan
         self.weight_fractions[workers] = result.weight_fractions
 
@@ -304,7 +305,7 @@ class Simulation:
 
     def _apply_outer_step(self, update: Floats) -> None:
         optimizer = self.outer_optimizer
-        coefficients = self._compute_coefficients().damp_rate(self.rate_factor)
+        coefficients = self._compute_coefficients().damp_step(self.rate_factor, clears_velocity=self._clears_velocity)
         optimizer.apply_step(update, coefficients, self.model, self.outer_state, self.model, self.outer_state)
         if not np.isfinite(self.model).all():
             raise FloatingPointError("the model is not finite")

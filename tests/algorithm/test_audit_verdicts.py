@@ -137,9 +137,9 @@ def test_incomplete_result_is_refused(fleet):
 
 
 def test_workers_that_resemble_a_failed_one_become_suspects():
-    fleet = AuditFleet(suspect_share=0.0)
+    fleet = AuditFleet(suspect_share=0.0, suspect_score=100.0)
     fleet.run_rounds(30)
-    shifts = dict.fromkeys(range(4), 0.2)
+    shifts = dict.fromkeys(range(4), 0.4)
     fleet.run_rounds(10, shifts=shifts)
     assert not {1, 2, 3} & fleet.state.pins.keys()
     fleet.audit_worker(0, Outcome.MISSING_STATE)

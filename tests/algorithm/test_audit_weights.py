@@ -244,15 +244,17 @@ def test_only_the_round_after_a_failed_audit_clears_the_velocity():
 
 @pytest.mark.parametrize("similar_count", [3, 8])
 def test_at_most_f_workers_that_resemble_a_failed_one_have_no_weight_until_they_pass(similar_count):
-    fleet = AuditFleet(suspect_share=1.0)
+    fleet = AuditFleet(suspect_share=1.0, hold_score=100.0)
     fleet.run_rounds(30)
-    shifts = dict.fromkeys(range(similar_count + 1), 0.2)
+    shifts = dict.fromkeys(range(similar_count + 1), 0.4)
     assert fleet.run_rounds(10, shifts=shifts).min() > 0.9
     fleet.audit_worker(0, Outcome.MISMATCH)
     fractions = fleet.run_rounds(2, shifts=shifts)
     quarantined = np.flatnonzero((fractions > 0) & (fractions < 1e-6))
     assert len(quarantined) == min(similar_count, 4) and quarantined.max() <= similar_count
-    assert fleet.audit_worker(quarantined[0]) == Verdict.PASSED
+    for _ in range(2):  # The first pin is of a round before the failure.
+        assert fleet.audit_worker(quarantined[0]) == Verdict.PASSED
+        fleet.run_rounds(shifts=shifts)
     assert fleet.run_rounds(shifts=shifts)[quarantined[0]] > 0.9
 
 
