@@ -88,7 +88,8 @@ def _compute_resemblances(rows: Floats, signature: Floats) -> Doubles:
     projections = multiply_arrays(rows, signature).astype(np.float64)
     projections -= np.median(projections)
     projections /= _DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(projections)) + 1e-12
-    return np.maximum(projections, 0)
+    resemblances: Doubles = np.maximum(projections, 0)
+    return resemblances
 
 
 def update_scores(
