@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import multiprocessing
 import os
 import sqlite3
 import subprocess
@@ -22,6 +23,7 @@ from blake3 import blake3
 
 from benchmarks.sync_network import CappedNetwork
 from harness.sample_files import create_config, start_aggregators
+from pullpush.concurrency import get_core_count
 from pullpush.config import WorkerGroup
 from pullpush.transport.sockets import is_listening
 
@@ -44,11 +46,19 @@ def write_samples(copy_directory, hosts, numbers, size):
     return checksum
 
 
+def write_all_samples(copy_directory, hosts, numbers, size):
+    with multiprocessing.Pool(get_core_count()) as pool:
+        parts = [(copy_directory, hosts, numbers[first :: len(hosts)], size) for first in range(len(hosts))]
+        return sum(pool.starmap(write_samples, parts))
+
+
+def sum_directory_checksums(directory):
+    return sum(compute_checksum(directory.name, path.read_bytes()) for path in directory.iterdir())
+
+
 def sum_checksums(output_directory):
-    checksum = 0
-    for directory in output_directory.glob("*/[0-9]*/class-*"):
-        checksum += sum(compute_checksum(directory.name, path.read_bytes()) for path in directory.iterdir())
-    return checksum
+    with multiprocessing.Pool(get_core_count()) as pool:
+        return sum(pool.map(sum_directory_checksums, output_directory.glob("*/[0-9]*/class-*")))
 
 
 def run_commands(network, commands):
@@ -80,15 +90,18 @@ def read_peak_mib(pid):
 
 def measure_shuffle(directory, arguments):
     sites = "abcdefgh"[: arguments.sites]
-    network = CappedNetwork(sites, 1 + arguments.hosts_per_site, 25, arguments.gigabits)
-    workers = [WorkerGroup(host=host, site=site) for site in sites for host in network.hosts[site][1:]]
+    network = CappedNetwork(sites, arguments.servers_per_site + arguments.hosts_per_site, 25, arguments.gigabits)
+    servers = {site: hosts[: arguments.servers_per_site] for site, hosts in network.hosts.items()}
+    workers = [
+        WorkerGroup(host=host, site=site) for site in sites for host in network.hosts[site] if host not in servers[site]
+    ]
     ports = itertools.count(7400)
-    config = create_config(directory, {site: network.hosts[site][:1] for site in sites}, lambda _: next(ports), workers)
+    config = create_config(directory, servers, lambda _: next(ports), workers)
     hosts, copy, output = config.worker_hosts, directory / "copy", directory / "output"
     index_commands = {hosts[0]: ["index", config.path, copy, directory / "index"]}
     options = "--link-megabits", arguments.link_megabits or 1000 * arguments.gigabits
     commands = {host: ["shuffle", config.path, copy / host, output / host, "--host", host, *options] for host in hosts}
-    checksum = write_samples(copy, hosts, range(arguments.files), arguments.size)
+    checksum = write_all_samples(copy, hosts, range(arguments.files), arguments.size)
     os.sync()
     with start_aggregators(config, network.enter) as aggregators:
         with network.enter(hosts[0]):
@@ -104,7 +117,7 @@ def measure_shuffle(directory, arguments):
         }
         if arguments.new_files:
             numbers = range(arguments.files, arguments.files + arguments.new_files)
-            checksum += write_samples(copy, hosts, numbers, arguments.size)
+            checksum += write_all_samples(copy, hosts, numbers, arguments.size)
             result["next_index"] = run_commands(network, index_commands)
             earlier_bytes = sum(network.count_site_bytes().values())
             result["next_shuffle"] = run_commands(network, commands)
@@ -121,6 +134,7 @@ def main():
     parser.add_argument("--size", type=int, default=25_000, help="bytes per file")
     parser.add_argument("--sites", type=int, default=2)
     parser.add_argument("--hosts-per-site", type=int, default=4)
+    parser.add_argument("--servers-per-site", type=int, default=1)
     parser.add_argument("--gigabits", type=float, default=1.0, help="of each site link, in each direction")
     parser.add_argument("--link-megabits", type=float, help="the commands' own limit; by default the links' rate")
     arguments = parser.parse_args()

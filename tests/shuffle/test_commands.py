@@ -130,8 +130,8 @@ def test_shuffle_resumes_after_kills_and_keeps_the_link_limit(fleet):
         fleet.restart_aggregators()
         processes["b1"] = stack.enter_context(fleet.start_shuffle("b1", *limit))
         summaries = {host: finish_shuffle(process)[0] for host, process in processes.items()}
-    # Site a fetches 30 MB from site b, and each of its three workers starts its last 2 MiB without a wait.
-    assert time.monotonic() - started_at > (30e6 - 3 * 2**21) / 5e6
+    # Site a fetches 30 MB from site b, and each of its three workers has a burst of two batches.
+    assert time.monotonic() - started_at > (30e6 - 6 * 2**21) / 5e6
     assert summaries["b1"][0]["written_count"] < 300
     assert count_shard_samples(fleet.read_shards()) == count_source_samples(samples)
     assert not any("throttled" in path.read_text() for path in fleet.config.resolve_path("logs").iterdir())

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from datetime import datetime
@@ -22,6 +23,8 @@ if TYPE_CHECKING:
 
     from pullpush.transport.credentials import Identity
 
+_LOG_INTERVAL_SECONDS = 30
+
 
 def _create_path_argument(metavar: str, help_text: str) -> Any:
     return typer.Argument(metavar=metavar, parser=parse_path, help=help_text)
@@ -36,13 +39,21 @@ def _show_progress(database_name: str) -> Iterator["Progress"]:
 
     from pullpush.inspection.console import console
 
+    def log_progress() -> None:
+        while not has_ended.wait(_LOG_INTERVAL_SECONDS):
+            console.print(progress.get_renderable())
+
+    columns = *Progress.get_default_columns(), MofNCompleteColumn()
+    has_ended = threading.Event()
     try:
-        with Progress(
-            *Progress.get_default_columns(), MofNCompleteColumn(), console=console, refresh_per_second=2
-        ) as bar:
-            yield bar
+        with Progress(*columns, console=console, refresh_per_second=2) as progress:
+            if not console.is_terminal:
+                threading.Thread(target=log_progress, daemon=True).start()
+            yield progress
     except sqlite3.Error as error:
         raise PullPushError(f"{database_name}, or a temporary file in TMPDIR: {error}") from None
+    finally:
+        has_ended.set()
 
 
 def index(
@@ -122,8 +133,10 @@ def shuffle(
     is_worker_host = identity.role == "worker" and (identity.name == own_host or not identity.is_host)
     if not from_copy and not is_worker_host:
         raise ConfigError("an auditor, a spare or the operator needs --from-copy; for a worker host, give --host")
-    if (record_absent and not from_copy) or math.isnan(link_megabits):
-        raise ConfigError("--record-absent needs --from-copy" if record_absent else "--link-megabits must be a number")
+    if record_absent and identity.role == "worker":
+        raise ConfigError("--record-absent needs an auditor's bundle or the operator's cluster file")
+    if math.isnan(link_megabits):
+        raise ConfigError("--link-megabits must be a number")
     if from_copy and not (source_directory / own_host).is_dir():
         raise ConfigError(f"{source_directory} has no directory {own_host!r}; --from-copy needs HOST/CLASS/FILE")
 

@@ -79,6 +79,8 @@ async def copy_shards(
     async with _open_links(config, identity, None, progress) as links:
         results = []
         for worker in workers:
+            for task in progress.task_ids:
+                progress.remove_task(task)
             receiver = ShardReceiver(worker, links, options, progress)
             results.append(await receiver.receive_shard(may_record=may_record))
             if not receiver.received_at:  # Each further worker would wait for the same timeout.

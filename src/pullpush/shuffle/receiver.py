@@ -20,11 +20,11 @@ from rich.progress import Progress
 from pullpush.concurrency import gather_all, race, start_task
 from pullpush.errors import PullPushError, RefusedError, UnavailableError
 from pullpush.shuffle import messages
+from pullpush.shuffle.link_limiter import LinkLimiter
 from pullpush.shuffle.links import AggregatorLinks, read_samples
 from pullpush.shuffle.shard_directory import ShardDirectory
 from pullpush.shuffle.shard_index import (
     MAX_BATCH_SAMPLES,
-    Batch,
     Masks,
     Sample,
     ShardIndex,
@@ -35,8 +35,11 @@ from pullpush.shuffle.shard_index import (
 )
 
 _Result = TypeVar("_Result")
+_PendingBatch = tuple[int, str, int]
+"""The number, the source's site, and the size of the missing samples."""
 _TRANSIENT_REASONS = ("absent", "busy", "exhausted")
 _CONTENTS_DECODER = msgspec.msgpack.Decoder(Annotated[list[memoryview | None], Meta(max_length=MAX_BATCH_SAMPLES)])
+_IDLE_SECONDS = messages.ORDER_TIMEOUT_SECONDS + 10
 _RETRIES_PER_SECOND = 10
 """For all absent hosts together. It is half of what a worker's budget allows."""
 
@@ -87,8 +90,6 @@ class ShardReceiver:
         self._missing: Masks = {}
         self._causes: dict[int | str, str] = {}
         """Why samples are missing, by the number of their batch or else by their host."""
-        self._slots = asyncio.Semaphore(messages.MAX_FETCH_COUNT)
-        self._link_free_times = defaultdict[str, float](float)
         self.received_at = 0.0
         self._written_count = self._written_bytes = 0
         self._writes: set[asyncio.Task[None]] = set()
@@ -153,7 +154,7 @@ class ShardReceiver:
 
     async def _iterate_reply(self, path: str) -> AsyncIterator[bytes]:
         """A generator, so that the transport does not report the consumer's OSError as its own."""
-        async with self._links.transport.request(self._server, path, idle_seconds=60) as response:
+        async with self._links.transport.request(self._server, path, idle_seconds=_IDLE_SECONDS) as response:
             async for chunk in response.content.iter_any():
                 yield chunk
 
@@ -169,84 +170,76 @@ class ShardReceiver:
 
     async def _exchange_record(self, missing: Masks | None) -> Masks | None:
         arguments = self._server, messages.RECORD.get_path(self._worker, self._index.id), encode_masks(missing)
-        reply = await self._retry_request(lambda: self._links.transport.fetch(*arguments, idle_seconds=60))
+        reply = await self._retry_request(lambda: self._links.transport.fetch(*arguments, idle_seconds=_IDLE_SECONDS))
         return decode_masks(reply.data)
 
-    def _inspect_directory(self, excluded: Masks) -> dict[str, list[int]]:
-        """Leaves only intact samples, and sets `_missing`. Returns the numbers of the incomplete batches, by host."""
+    def _inspect_directory(self, excluded: Masks) -> dict[str, list[_PendingBatch]]:
+        """Leaves only intact samples, and sets `_missing`. Returns the incomplete batches, by host."""
+        is_empty = self._directory.is_empty()
         self._directory.prune_files(self._index, excluded)
         host_batches = defaultdict(list)
         for number in range(self._index.batch_count):
             batch = self._index.read_batch(number)
             samples = batch.select_samples(~excluded.get(number, 0))
-            absent = [index for index, sample in samples.items() if not self._directory.has_sample(batch.host, sample)]
+            absent = [
+                index for index in samples if is_empty or not self._directory.keep_sample(batch.host, samples[index])
+            ]
             if absent:
-                self._directory.unpublish()
                 self._missing[number] = sum(1 << index for index in absent)
-                host_batches[batch.host].append(number)
-            for index in absent:
-                self._directory.remove_sample(batch.host, samples[index])
+                host_batches[batch.host].append((number, batch.site, sum(samples[index].size for index in absent)))
             self._progress.advance(self._task, len(samples) - len(absent))
         return host_batches
 
-    async def _receive_batches(self, host_batches: dict[str, list[int]]) -> None:
+    async def _receive_batches(self, host_batches: dict[str, list[_PendingBatch]]) -> None:
         """The hosts take turns at the slots, so all links are busy until the end."""
         lanes = []
         for host in random.sample(list(host_batches), len(host_batches)):
             lanes += [(host, iter(host_batches[host]))] * math.ceil(messages.MAX_FETCH_COUNT / len(host_batches))
+        limiter = LinkLimiter(self._options.link_bytes_per_second / self._index.header.site_worker_count)
         retry_seconds = max(len(lanes) / _RETRIES_PER_SECOND, 0.5)
         self.received_at = time.monotonic()
 
         async def run_lanes() -> None:
-            await gather_all(self._run_lane(host, numbers, retry_seconds) for host, numbers in lanes)
+            await gather_all(self._run_lane(host, batches, limiter, retry_seconds) for host, batches in lanes)
 
         await race(run_lanes(), self._options.wait_for_timeout(lambda: self.received_at))
         await asyncio.gather(*self._writes)  # A thread cannot be cancelled, and `_missing` must count its files.
 
-    async def _run_lane(self, host: str, numbers: Iterator[int], retry_seconds: float) -> None:
-        for number in numbers:
+    async def _run_lane(
+        self, host: str, batches: Iterator[_PendingBatch], limiter: LinkLimiter, retry_seconds: float
+    ) -> None:
+        directory = self._options.find_local_directory(host)
+        for number, site, byte_count in batches:
             while True:
-                async with self._slots:
-                    started_at = time.monotonic()
-                    try:
-                        await self._receive_batch(number)
-                        break
-                    except (UnavailableError, RefusedError) as error:
-                        if isinstance(error, RefusedError) and error.reason not in _TRANSIENT_REASONS:
-                            raise
-                        self._causes[host] = str(error)
+                try:
+                    async with limiter.admit_transfer(*("", 0) if directory else (site, byte_count)):
+                        started_at = time.monotonic()
+                        await self._receive_batch(number, directory)
+                    break
+                except (UnavailableError, RefusedError) as error:
+                    if isinstance(error, RefusedError) and error.reason not in _TRANSIENT_REASONS:
+                        raise
+                    self._causes[host] = str(error)
                 # A host that stalls its deliveries gets less of the slots' time.
                 await asyncio.sleep(retry_seconds + time.monotonic() - started_at)
             self.received_at = time.monotonic()
 
-    async def _receive_batch(self, number: int) -> None:
+    async def _receive_batch(self, number: int, directory: Path | None) -> None:
         batch = self._index.read_batch(number)
         samples = batch.select_samples(self._missing[number])
         contents: Sequence[bytes | memoryview | None]
-        if directory := self._options.find_local_directory(batch.host):
+        if directory:
             contents = await asyncio.to_thread(read_samples, os.fsencode(directory), list(samples.values()))
         else:
-            contents = await self._fetch_samples(number, batch, sum(sample.size for sample in samples.values()))
-        task = start_task(self._store_samples(number, batch.host, samples, contents))
-        self._writes.add(task)
+            contents = await self._fetch_samples(number)
+        self._writes.add(task := start_task(self._store_samples(number, batch.host, samples, contents)))
         await asyncio.shield(task)
         self._writes.discard(task)
 
-    async def _fetch_samples(self, number: int, batch: Batch, byte_count: int) -> list[memoryview | None]:
-        """Waits for this worker's share of the link from the batch's site."""
-        link_seconds = byte_count * self._index.header.site_worker_count / self._options.link_bytes_per_second
-        start_time = max(self._link_free_times[batch.site], time.monotonic())
-        self._link_free_times[batch.site] = start_time + link_seconds
-        await asyncio.sleep(start_time - time.monotonic())
-        path = messages.FETCH.get_path(self._worker, self._index.id, number)
-        try:
-            mask = encode_mask(self._missing[number])
-            body = await self._links.transport.fetch(
-                self._server, path, mask, idle_seconds=2 * messages.ORDER_TIMEOUT_SECONDS
-            )
-        except PullPushError:
-            self._link_free_times[batch.site] -= link_seconds
-            raise
+    async def _fetch_samples(self, number: int) -> list[memoryview | None]:
+        """A malformed delivery counts as one with no sample."""
+        path, mask = messages.FETCH.get_path(self._worker, self._index.id, number), encode_mask(self._missing[number])
+        body = await self._links.transport.fetch(self._server, path, mask, idle_seconds=_IDLE_SECONDS)
         try:
             contents: list[memoryview | None] = _CONTENTS_DECODER.decode(body.data)
         except msgspec.DecodeError:

@@ -91,6 +91,8 @@ class ShuffleRelay:
         await self._load_shards()
         for worker, shard in self._shards.items():
             if call.arguments[:2] == [str(worker), shard.index.id]:
+                if call.peer.role == "auditor":
+                    self._service.roster.check_auditor(call.peer.name)
                 if call.peer.role == "worker":
                     host, roster = self._service.get_host(call), self._service.roster
                     refusal = roster.find_refusal(host, worker, self._get_revoked())

@@ -88,6 +88,10 @@ class ShardDirectory:
         """Returns whether the directory has its final name."""
         return self._path == os.fsencode(self.final_path)
 
+    def is_empty(self) -> bool:
+        """Returns whether there is nothing to check, as before the first shuffle."""
+        return not (os.path.exists(self._path) and os.listdir(self._path))
+
     def publish(self) -> None:
         """Gives the directory its final name."""
         os.rename(self._path, self.final_path)
@@ -99,7 +103,7 @@ class ShardDirectory:
         os.makedirs(self._path, exist_ok=True)
         with contextlib.closing(sqlite3.connect("")) as database:  # A temporary file
             database.execute("CREATE TABLE expected (name PRIMARY KEY) WITHOUT ROWID")
-            for number in range(index.batch_count if os.listdir(self._path) else 0):
+            for number in range(0 if self.is_empty() else index.batch_count):
                 batch = index.read_batch(number)
                 samples = batch.select_samples(~excluded.get(number, 0)).values()
                 names = ([get_output_name(batch.host, sample)] for sample in samples)
@@ -111,13 +115,20 @@ class ShardDirectory:
         for name in class_names:
             os.makedirs(self._path + b"/" + name, exist_ok=True)
 
-    def has_sample(self, host: str, sample: Sample) -> bool:
-        """Returns whether the file of `sample` has the expected hash."""
-        content = read_sample(self._path + b"/" + get_output_name(host, sample), sample.size)
-        return content is not None and blake3(content).digest() == sample.digest
+    def keep_sample(self, host: str, sample: Sample) -> bool:
+        """Returns whether the file of `sample` has the expected hash, and deletes it otherwise."""
+        name = b"/" + get_output_name(host, sample)
+        content = read_sample(self._path + name, sample.size)
+        if content is not None and blake3(content).digest() == sample.digest:
+            return True
+        if self.is_published():
+            self.unpublish()
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._path + name)
+        return False
 
     def write_sample(self, host: str, sample: Sample, content: bytes | memoryview) -> None:
-        """Creates the file of `sample`, which `remove_sample` must have removed if it existed."""
+        """Creates the file of `sample`, which must not exist."""
         path = self._path + b"/" + get_output_name(host, sample)
         try:
             with open(path, "xb", buffering=0) as file:
@@ -126,11 +137,6 @@ class ShardDirectory:
                     remaining = remaining[file.write(remaining) :]
         except OSError as error:
             raise OSError(error.errno, error.strerror, os.fsdecode(path)) from None
-
-    def remove_sample(self, host: str, sample: Sample) -> None:
-        """Deletes the file of `sample`, if there is one."""
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(self._path + b"/" + get_output_name(host, sample))
 
     def _find_strays(self, class_names: set[bytes], database: sqlite3.Connection) -> Iterator[os.DirEntry[bytes]]:
         for directory in list(os.scandir(self._path)):
