@@ -1,5 +1,6 @@
 """Loopback ports for the servers of a local run. journal/launcher-processes.md."""
 
+import contextlib
 import random
 import socket
 
@@ -7,27 +8,31 @@ from pullpush.errors import UnavailableError
 
 LOOPBACK = "127.0.0.1"
 
-# Below the ephemeral range, so that no outgoing connection takes the port of a server that is restarting.
 _PORTS = range(10_000, 32_000)
 
 
 class PortReservations:
-    """Claims TCP ports against other launchers by holding the UDP ports of the same numbers."""
+    """Claims TCP ports for servers that have not started yet, or that are restarting.
+
+    The UDP port of the same number excludes other launchers. A bound TCP socket that never listens excludes outgoing
+    connections, whatever the machine's ephemeral range is, and admits a server that sets SO_REUSEADDR.
+    """
 
     def __init__(self) -> None:
-        self._sockets: dict[int, socket.socket] = {}
+        self._sockets: dict[int, contextlib.ExitStack] = {}
 
     def reserve_port(self, port: int) -> bool:
         """Returns whether `port` is free and now reserved."""
         if port not in self._sockets:
-            udp_socket = socket.socket(type=socket.SOCK_DGRAM)
-            try:
-                udp_socket.bind((LOOPBACK, port))
-                socket.create_server((LOOPBACK, port)).close()
-            except OSError:
-                udp_socket.close()
-                return False
-            self._sockets[port] = udp_socket
+            with contextlib.ExitStack() as stack:
+                try:
+                    stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((LOOPBACK, port))
+                    tcp_socket = stack.enter_context(socket.socket())
+                    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    tcp_socket.bind((LOOPBACK, port))
+                except OSError:
+                    return False
+                self._sockets[port] = stack.pop_all()
         return True
 
     def allocate_port(self) -> int:
