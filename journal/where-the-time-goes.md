@@ -6,3 +6,66 @@ The customer's round has 256 workers with ResNet-50. One machine holds 32 of the
 Which phases and which machines set the idle time of the full-size round, with eight and with two aggregators a site, and how far is it from the limit of the links?
 
 The smallest fleet that answers this has one core for each worker, four for each of 32 servers, and two for each of eight auditors.
+
+## Method
+
+Measured on real machines (virtual, AMD EPYC): 256 workers with one core each, in four sites. Each machine is capped at 2 Gbit/s, and plain TCP carried 1.95 out of a server. Each pair of sites has 1 Gbit/s and a round trip of 30 to 80 ms.
+Traffic passes through tunnels that use the machines' cores, which the column "kernel and network stack" includes. There are three replicas, eight auditors and no spares, and TLS and fsync are on.
+The workers run `sync_round --resnet`: ResNet-50 under `pullpush.Worker`, H = 500 in 13 s, and 15% stragglers at up to 3x. Three of the steps train the whole model, and the others are padded.
+
+`benchmarks.host_samples` reads each machine's counters every 25 ms, and `benchmarks.timeline` joins them with the workers' phases. The columns 50%, 90% and "last" are when that part of the workers had ended the phase, counted from the median worker's last step, as the median over the rounds.
+The other columns are a worker machine's mean seconds in the phase, up to the moment when 90% have begun their next step. "Transferring" is an idle core beside traffic, and "waiting" one without.
+
+## Release 0.4.0
+
+**The limit** is counted for that release's bytes. An aggregator receives `13.2 MB x 64 / A` and sends `25.9 MB x 64 / A`, one after the other, at 1.95 Gbit/s. Four one-way trips between sites add 0.16 s: receipts, the order to sum, the sums and the aggregate. The commit hides behind the download.
+
+| Aggregators a site | Round, s | Utilization | Mean idle time, s | The limit, s | Ratio | MB out of the leader's site |
+|---|--:|--:|--:|--:|--:|--:|
+| 8 (six rounds) | 16.9 | 74% | 4.0 (3.4 to 4.1) | 0.43 + 0.85 + 0.16 = 1.44 | 2.8 | 83 |
+| 2 (five rounds) | 20.5 | 61% | 7.3 (6.9 to 7.7) | 1.73 + 3.40 + 0.16 = 5.29 | 1.4 | 91 |
+
+With eight aggregators a site:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.95 | 1.07 |  |  |  |  |  |
+| Update encoded | 0.14 | 1.09 | 1.41 | 0.09 | 0.04 | 0.00 | 0.01 | 0.01 |
+| Upload acknowledged | 0.31 | 1.17 | 1.45 | 0.01 | 0.02 | 0.00 | 0.04 | 0.07 |
+| Seal announced | 1.68 | 1.71 | 1.73 | 0.01 | 0.11 | 0.00 | 0.01 | 1.18 |
+| Commit announced | 3.53 | 3.56 | 3.58 | 0.10 | 0.27 | 0.00 | 0.68 | 0.57 |
+| Model verified | 3.61 | 3.66 | 3.93 | 0.07 | 0.01 | 0.00 | 0.00 | 0.01 |
+| Next step | 4.09 | 4.42 | 5.03 | 0.44 | 0.06 | 0.00 | 0.00 | 0.01 |
+| All phases |  |  |  | 0.72 | 0.52 | 0.00 | 0.74 | 1.84 |
+
+With two:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 1.03 | 1.74 |  |  |  |  |  |
+| Update encoded | 0.11 | 1.18 | 1.80 | 0.08 | 0.02 | 0.00 | 0.01 | 0.01 |
+| Upload acknowledged | 0.95 | 1.49 | 2.67 | 0.02 | 0.08 | 0.00 | 0.33 | 0.18 |
+| Seal announced | 2.38 | 2.42 | 2.79 | 0.01 | 0.10 | 0.00 | 0.01 | 1.43 |
+| Commit announced | 6.74 | 6.77 | 6.79 | 0.12 | 0.44 | 0.00 | 2.39 | 1.27 |
+| Model verified | 6.83 | 7.06 | 10.22 | 0.08 | 0.03 | 0.00 | 0.07 | 0.05 |
+| Next step | 7.41 | 7.81 | 10.78 | 0.45 | 0.06 | 0.00 | 0.00 | 0.01 |
+| All phases |  |  |  | 0.75 | 0.73 | 0.00 | 2.81 | 2.95 |
+
+| Request, s: median; p99 | 8 aggregators | 2 |
+|---|--:|--:|
+| Upload of a slice | 0.03; 0.33 | 0.13; 1.10 |
+| Download of a slice, which waits for its sum | 0.19; 1.24 | 1.29; 4.29 |
+| A state for an auditor | 4.3; 6.8 | 4.7; 7.6 |
+
+In the same interval, a server among eight computes for 0.2 s, spends 0.45 s in the network stack, transfers for 1.9 s and waits for 2.1 s. With a replica it computes for 0.5 s, and with the leader for 0.9 s. No machine spends more than 0.1 s on its disk.
+
+**Why the last were last.**
+
+- The last tenth to deliver were not slow to upload (0.19 s against 0.14). They were the stragglers, which train until the deadline, 0.87 s longer than the others. Everybody else waits for them.
+- The last tenth to begin the next round did more work: 2.0 s of CPU time a round against 1.4, and 0.94 s from the verified model to the next step against 0.48.
+- With two aggregators, the last download ends 3.2 s after 90% have. Those aggregators' links are busy for the whole phase.
+
+**What I had guessed wrongly.** The computed 2.5 s had no wait for the seal, since it let all workers stop together. That wait is the largest item, at 1.2 s: the deadline lies just after the median worker's H steps, so half of the fleet finishes early.
+I also expected the commit to hide behind the download. It comes after it, because the replicas fetch the aggregate over the same links as 64 workers.
+
+So the workers mostly wait, and the first change is to the coordination: every worker should train until its own slot. The second is fewer bytes out of the aggregators, and the third is the 0.5 s of copies before the next step.
