@@ -113,6 +113,10 @@ class Layout:
         counts = [math.ceil(spec.size / BLOCK_SIZE) for spec in self.get_specs("parameter")]
         return np.repeat(np.arange(len(counts), dtype=np.int64), counts)
 
+    def get_offset(self, spec: TensorSpec) -> int:
+        """Returns where a tensor starts in the flat array of its kind: in values for a parameter, and else in bytes."""
+        return self._offsets[spec.name]
+
     def get_view(self, spec: TensorSpec, storage: Array) -> Array:
         """Returns a tensor as a view of the flat array of its kind. A parameter's view is always float32."""
         offset = self._offsets[spec.name]

@@ -23,7 +23,8 @@ from pullpush.protocol.records import Commit, Manifest
 
 
 @functools.lru_cache(2 * MAX_TENSOR_COUNT)
-def _format_tensor_line(name: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+def format_tensor_line(name: str, dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+    """Returns what precedes a tensor's bytes in the model hash."""
     return f"{name} {dtype.name} {list(shape)}\n".encode()
 
 
@@ -32,7 +33,7 @@ def _group_hash_inputs(tensors: Mapping[str, Array]) -> list[list[Any]]:
     groups: list[list[Any]] = [[]]
     for name in sorted(tensors):
         array = tensors[name]
-        groups[-1].append(_format_tensor_line(name, array.dtype, array.shape))
+        groups[-1].append(format_tensor_line(name, array.dtype, array.shape))
         content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
         if array.nbytes >= 2**16:
             groups += [[content], []]

@@ -4,41 +4,24 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import math
-from collections.abc import Mapping
 from functools import partial
-from typing import NamedTuple
-
-import numpy as np
 
 from pullpush.algorithm.kernels import Bytes
-from pullpush.algorithm.outer.interface import OuterCoefficients
-from pullpush.concurrency import Signal, start_task
+from pullpush.concurrency import Signal
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, compute_hash, sync_directory
-from pullpush.protocol.layout import Array
 from pullpush.protocol.messages import PrepareReply, PrepareRequest
 from pullpush.protocol.records import AttemptId, Commit, Record
 from pullpush.server.replica.filter_files import FilterFiles
+from pullpush.server.replica.head_model import HeadModel
 from pullpush.server.replica.missing_rounds import MissingRounds
 from pullpush.server.replica.repair import RepairingSource
-from pullpush.storage.model_state import ModelState, Slicing
+from pullpush.storage.model_state import Slicing
 from pullpush.storage.replica_source import ReplicaSource
 from pullpush.storage.sources import check_parent
 from pullpush.storage.store import Store
 
-DIVERGED_RMS = 1e4
-DIVERGED_GROWTH = 10.0
-
 _logger = logging.getLogger(__name__)
-
-
-class _PartialCandidate(NamedTuple):
-    """The candidate holds `parent`'s model plus the first `segment_counts[i]` segments of each `payloads[i]`."""
-
-    parent: Record
-    payloads: list[Bytes]
-    segment_counts: list[int]
 
 
 class Chain:
@@ -54,12 +37,9 @@ class Chain:
         self.changed = Signal()
         self.head: Record | None = None
         self.is_loaded = False
-        self._state: ModelState
-        self._candidate: ModelState
-        self._candidate_id: tuple[str, str] | None = None  # Attempt and model hash.
-        self._partial: _PartialCandidate | None = None
+        self._model: HeadModel | None = None
+        self._candidate: tuple[str, str, list[Bytes]] | None = None  # Attempt, model hash and aggregate.
         self._candidate_files: set[AttemptId] = set()
-        self._snapshot: tuple[ModelState, Commit, asyncio.Task[None]] | None = None
 
     @property
     def head_round(self) -> int:
@@ -69,7 +49,8 @@ class Chain:
     @property
     def slicing(self) -> Slicing:
         """The run's slices, once there is a head."""
-        return self._state.slicing
+        assert self._model is not None
+        return self._model.slicing
 
     async def load(self) -> None:
         """Rebuilds the state of the newest intact record on the disk."""
@@ -80,17 +61,7 @@ class Chain:
                 head = self.store.read_record(round_number)
                 break
         if head:
-            # The peers wait for this load, so a full disk must not fail it. The scrub repeats the repairs.
-            source = RepairingSource(self.store, self._peers, lambda: None, is_loading=True)
-            self._allocate_states(await source.read_record(0))
-            snapshot_round = await source.load_newest_snapshot(self._state, head.round)
-            for record in await source.read_records(snapshot_round + 1, head.round):
-                await source.replay_commits(self._state, [record.commit])
-                if self.slicing.list_stored_parts(record.round):
-                    await asyncio.to_thread(self._state.check_hash, record.commit)
-                    await self._restore_snapshot(record.commit)
-            await asyncio.to_thread(self._state.check_hash, head.commit)
-            self._candidate.constants[:] = self._state.constants
+            await self._load_model(head)
             for path in self.store.rounds_directory.glob("*.*.aggregate"):
                 number, attempt, _ = path.name.split(".", 2)
                 if number.isdigit() and int(number) > head.round:
@@ -102,37 +73,23 @@ class Chain:
         self.is_loaded = True
         self.changed.notify()
 
-    async def _restore_snapshot(self, commit: Commit) -> None:
-        """Stores the state as the snapshot of `commit`. On a full disk, a copy of the state becomes the pending one."""
-        try:
-            await asyncio.to_thread(write_snapshot, self.store, self._state, commit)
-        except OSError:
-            state = ModelState(self.slicing)
-            for index in self.slicing.list_stored_parts(commit.round):
-                payload = np.concatenate(self._state.get_snapshot_part(commit.round, index))
-                state.load_snapshot_part(commit.round, index, payload)
-            self._start_snapshot(state, commit)
+    async def _load_model(self, head: Record) -> HeadModel:
+        # The peers wait for this load, so a full disk must not fail it. The scrub repeats the repairs.
+        source = RepairingSource(self.store, self._peers, lambda: None, is_loading=True)
+        model = self._replace_model(await source.read_record(0))
+        await model.load_round(source, head.commit)
+        return model
 
-    async def derive_segments(self, request: PrepareRequest, payloads: list[Bytes], segment_counts: list[int]) -> None:
-        """Does part of `prepare_candidate` ahead, on the leading segments of each slice of the parameters."""
-        snapshot = self._snapshot
-        is_candidate_in_use = (
-            snapshot and snapshot[0] is self._candidate and (not snapshot[2].done() or snapshot[2].exception())
-        )
-        if self.head != request.parent or is_candidate_in_use or request.outer_coefficients.rebased_layers is not None:
-            return
-        assert self.head is not None
-        starts = self._claim_candidate(payloads)
+    def _replace_model(self, first_record: Record) -> HeadModel:
+        assert first_record.manifest is not None
+        self._candidate = None
+        self._model = HeadModel(self.store, Slicing(first_record.manifest))
+        return self._model
 
-        def apply_segments() -> None:
-            for index, stop in enumerate(segment_counts):
-                segments = slice(starts.get(index), stop)
-                self._candidate.apply_slice(
-                    index, payloads[index], request.outer_coefficients, parent=self._state, segments=segments
-                )
-
-        await asyncio.to_thread(apply_segments)
-        self._partial = _PartialCandidate(self.head, payloads, segment_counts)
+    async def _get_model(self) -> HeadModel:
+        """Reloads the model if a skip has overwritten it and then failed."""
+        assert self._model is not None and self.head is not None
+        return self._model if self._model.commit == self.head.commit else await self._load_model(self.head)
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
@@ -143,24 +100,21 @@ class Chain:
         attempt_id = AttemptId(round_number, attempt)
         self._candidate_files.add(attempt_id)
 
-        def write_aggregate() -> tuple[str, ...]:
-            self.store.write_aggregate(round_number, attempt, payloads)
-            return tuple(map(compute_hash, payloads))
-
+        self._candidate = None
         writes = asyncio.gather(
-            asyncio.to_thread(write_aggregate),
+            asyncio.to_thread(lambda: tuple(map(compute_hash, payloads))),
+            asyncio.to_thread(self.store.write_aggregate, round_number, attempt, payloads),
             self.filter_files.write_delta(attempt_id, request.rule_state),
             return_exceptions=True,
         )
         try:
-            model_hash = await self._compute_candidate(payloads, request.outer_coefficients)
+            model_hash = await (await self._get_model()).compute_next_hash(payloads, request.outer_coefficients)
         finally:
-            aggregate_hashes, state_error = await writes  # Neither may outlast the lock.
-        if isinstance(aggregate_hashes, BaseException):
-            raise aggregate_hashes
-        if state_error:
-            raise state_error
-        self._candidate_id = attempt, model_hash  # Only now may a commit rely on the aggregate being stored.
+            aggregate_hashes, *errors = await writes  # None may outlast the lock.
+        for error in filter(None, errors):
+            raise error
+        assert isinstance(aggregate_hashes, tuple)
+        self._candidate = attempt, model_hash, payloads  # Only now may a commit rely on the aggregate being stored.
         return PrepareReply(model_hash, aggregate_hashes)
 
     async def advance_head(self, target: Record) -> None:
@@ -216,11 +170,7 @@ class Chain:
         *skipped, head = (record for record in records if self.head_round < record.round <= snapshot_round)
         await self.source.copy_snapshot(slicing, head.commit, first_record.commit)
         await self.wait_for_snapshot()
-        if self.head is None:
-            self._allocate_states(first_record)
-        self._candidate_id = self._partial = None
-        await self.source.load_snapshot(self._candidate, head.commit, first_record.commit)
-        self._state.constants[:] = self._candidate.constants
+        await self._replace_model(first_record).load_snapshot(self.source, head.commit, first_record.commit)
         commits = [record.commit for record in (*skipped, head)]
         for commit in commits:  # A candidate that lost would pass for the round's aggregate in `find_missing_rounds`.
             self._remove_superseded_files(commit)
@@ -228,7 +178,6 @@ class Chain:
         try:
             await asyncio.to_thread(self.store.write_records, skipped)
         finally:  # A restart would find this head, so the status must not show an earlier one.
-            self._state, self._candidate = self._candidate, self._state
             self.head = head
             self.missing.add_rounds(commit.round for commit in commits)
             self.changed.notify()
@@ -248,92 +197,36 @@ class Chain:
 
     async def wait_for_snapshot(self) -> None:
         """Returns once the newest snapshot is on the disk. Raises OSError, and tries again, if writing it failed."""
-        if pending := self._snapshot:
-            try:
-                await asyncio.shield(pending[2])
-            except OSError:
-                if self._snapshot is pending:
-                    self._start_snapshot(*pending[:2])
-                raise
+        if self._model:
+            await self._model.wait_for_snapshot()
 
     def get_pending_snapshot_part(self, commit: Commit, index: int) -> Bytes | None:
-        """Returns a copy of one part of the snapshot of `commit`, if that is not on the disk yet."""
-        if self._snapshot:
-            state, pending_commit, task = self._snapshot
-            if pending_commit == commit and (not task.done() or task.exception()):
-                return np.concatenate(state.get_snapshot_part(commit.round, index))
-        return None
-
-    def _check_divergence(self, tensors: Mapping[str, Array]) -> None:
-        """Refuses a candidate that is not finite or whose RMS jumps. Workers' updates to it could stay finite."""
-        size = _compute_rms(self._candidate)
-        for name in (spec.name for spec in self.slicing.layout.get_specs("parameter")):
-            # A finite RMS covers every view of the float32 parameters, but a conversion can still overflow.
-            is_covered = math.isfinite(size) and tensors[name] is self._candidate.views[name]
-            if not is_covered and not np.isfinite(tensors[name]).all():
-                raise RefusedError("diverged", f"tensor {name!r} would hold NaN or infinity")
-        if size > DIVERGED_RMS and size > DIVERGED_GROWTH * (previous := _compute_rms(self._state)) > 0:
-            raise RefusedError("diverged", f"the parameters' RMS would grow from {previous:.3g} to {size:.3g}")
-
-    def _allocate_states(self, first_record: Record) -> None:
-        assert first_record.manifest is not None
-        slicing = Slicing(first_record.manifest)
-        self._state = ModelState(slicing)
-        self._candidate = ModelState(slicing)
-        self._candidate_id = self._partial = None
-
-    def _claim_candidate(self, payloads: list[Bytes]) -> dict[int, int]:
-        """Call before writing the candidate. Returns by slice how many segments of `payloads` it already holds."""
-        partial = self._partial
-        self._candidate_id = self._partial = None
-        is_intact = partial and partial.parent is self.head and partial.payloads is payloads
-        return dict(enumerate(partial.segment_counts)) if partial and is_intact else {}
-
-    async def _compute_candidate(
-        self, payloads: list[Bytes], coefficients: OuterCoefficients, *, is_committed: bool = False
-    ) -> str:
-        """Overwrites the candidate and returns its model hash."""
-
-        def apply_and_hash() -> str:
-            for index, payload in enumerate(payloads):
-                segments = slice(starts.get(index), None)
-                self._candidate.apply_slice(index, payload, coefficients, parent=self._state, segments=segments)
-            if not is_committed:
-                self._check_divergence(self._candidate.get_tensors())
-            return self._candidate.compute_hash()
-
-        if self._snapshot and self._snapshot[0] is self._candidate:
-            await self.wait_for_snapshot()
-        starts = self._claim_candidate(payloads)
-        return await asyncio.to_thread(apply_and_hash)
+        """Returns a copy of one part of the snapshot of `commit`, if writing that has failed."""
+        return self._model.get_pending_snapshot_part(commit, index) if self._model else None
 
     async def _append_record(self, record: Record, payloads: list[Bytes] | None = None) -> None:
         commit = record.commit
         if self.head is None:
-            self._allocate_states(record)
-            await self.source.load_snapshot(self._candidate, commit)
-            self._state.constants[:] = self._candidate.constants
+            await self._replace_model(record).load_snapshot(self.source, commit, commit)
+            await asyncio.to_thread(self.store.write_record, record)
         else:
             check_parent(self.head.commit, commit)
-            if self._candidate_id != (commit.attempt, commit.model_hash):
+            model = await self._get_model()
+            if self._candidate and self._candidate[:2] == (commit.attempt, commit.model_hash):
+                payloads = self._candidate[2]
+            else:
                 payloads = payloads or await self.source.read_aggregate(self.slicing, commit)
-                model_hash = await self._compute_candidate(payloads, commit.outer_coefficients, is_committed=True)
+                model_hash = await model.compute_next_hash(payloads, commit.outer_coefficients, is_committed=True)
                 if model_hash != commit.model_hash:
                     raise IntegrityError(f"the aggregate of round {commit.round} does not reproduce its model hash")
-        is_snapshot_due = bool(commit.round and self.slicing.list_stored_parts(commit.round))
-        if is_snapshot_due:
-            await self.wait_for_snapshot()
-        await asyncio.to_thread(self.store.write_record, record)
-        self._state, self._candidate = self._candidate, self._state
-        self._candidate_id = None
+            if self.slicing.list_stored_parts(commit.round):
+                await self.wait_for_snapshot()
+            await asyncio.to_thread(self.store.write_record, record)
+            model.advance_round(commit, payloads)
+        self._candidate = None
         self.head = record
         self.changed.notify()
-        if is_snapshot_due:
-            self._start_snapshot(self._state, commit)
         self._remove_superseded_files(commit)
-
-    def _start_snapshot(self, state: ModelState, commit: Commit) -> None:
-        self._snapshot = state, commit, start_task(asyncio.to_thread(write_snapshot, self.store, state, commit))
 
     def _remove_superseded_files(self, commit: Commit) -> None:
         """Removes the candidates that lost to `commit`, and the rule states that it replaces."""
@@ -344,14 +237,3 @@ class Chain:
             with contextlib.suppress(OSError):
                 if not self.store.get_path(round_number, f"{attempt}.abandoned").exists():
                     self.store.get_path(round_number, f"{attempt}.aggregate").unlink()
-
-
-def write_snapshot(store: Store, state: ModelState, commit: Commit) -> None:
-    """Stores `state` as the snapshot of `commit`."""
-    for index in state.slicing.list_stored_parts(commit.round):
-        store.write_snapshot_part(commit, index, state.get_snapshot_part(commit.round, index))
-
-
-def _compute_rms(state: ModelState) -> float:
-    with np.errstate(over="ignore", invalid="ignore"):
-        return float(np.sqrt(state.parameters @ state.parameters / len(state.parameters)))

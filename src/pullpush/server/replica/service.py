@@ -24,9 +24,9 @@ from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumptio
 from pullpush.protocol.roster import Revocation
 from pullpush.protocol.server_list import check_address
 from pullpush.server.commit_log.factory import open_commit_log, watch_log_kind
-from pullpush.server.replica.chain import write_snapshot
 from pullpush.server.replica.evaluation_copy import serve_evaluations
 from pullpush.server.replica.follower import Follower
+from pullpush.server.replica.head_model import write_snapshot
 from pullpush.server.replica.incoming_aggregate import receive_aggregate
 from pullpush.server.replica.reads import ReplicaReads
 from pullpush.server.replica.remote_copy import wait_for_remote_copy
@@ -221,7 +221,7 @@ class Replica(Service):
             await self._state.change_chain(lambda: self._state.advance_chain(request.parent))
         if self._chain.head == request.parent:  # An early refusal saves fetching the aggregate twice.
             self._chain.filter_files.check_parent(request.rule_state)
-        payloads = await receive_aggregate(self.transport, self._chain, request)
+        payloads = await receive_aggregate(self.transport, self._chain.slicing, request)
 
         async def prepare() -> PrepareReply:
             await self._state.promise_ballot(request.ballot)
