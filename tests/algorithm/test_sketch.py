@@ -8,7 +8,7 @@ import pytest
 
 from pullpush.algorithm.codec import decode, encode
 from pullpush.algorithm.kernels import BLOCK_SIZE
-from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE, Projection
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE, Projection, pack_sketches, unpack_sketches
 
 BLOCK_TENSORS = np.repeat(np.arange(4), [1, 300, 2, 97])
 SIZE = len(BLOCK_TENSORS) * BLOCK_SIZE
@@ -106,3 +106,11 @@ def test_measurement_does_not_depend_on_the_vector_width(tmp_path):
     assert (
         len({subprocess.check_output([sys.executable, "-c", script], env=env, cwd=root) for env in environments}) == 1
     )
+
+
+def test_packed_sketches_keep_16_bits_of_each_row():
+    sketches = np.random.default_rng(0).standard_normal((4, 32), np.float32) * np.float32([[0], [1e-30], [1], [1e16]])
+    content = pack_sketches(sketches)
+    assert len(content) == 4 * (4 + 2 * 32)
+    errors = np.abs(unpack_sketches(content, 32) - sketches).max(axis=1)
+    assert (errors <= 1.01 * 2**-16 * np.abs(sketches).max(axis=1)).all()

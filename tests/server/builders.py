@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from pullpush.algorithm.settings import AlgorithmSettings
-from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE
+from pullpush.algorithm.sketch import SKETCH_SIZE, TENSOR_SKETCH_SIZE, pack_sketches
 from pullpush.config import ClusterFile, Config, RunSettings, ServerSpec
 from pullpush.launcher.local.local_cluster import plan_worker_groups
 from pullpush.protocol.layout import TensorSpec
@@ -54,4 +54,6 @@ def create_receipt(slicing, worker, index, header, token=0):
     sketch = np.ones(SKETCH_SIZE, np.float32)
     norms = np.ones(tensors.stop - tensors.start)
     tensor_sketches = np.ones((len(norms), TENSOR_SKETCH_SIZE), np.float32)
-    return Receipt(worker, index, token, header, sketch.tobytes(), norms.tobytes(), tensor_sketches.tobytes())
+    return Receipt(
+        worker, index, token, header, pack_sketches(sketch[None]), norms.tobytes(), pack_sketches(tensor_sketches)
+    )

@@ -64,6 +64,25 @@ def _measure_blocks(
             _move_buckets(buckets, sketch, tensor_sketches[tensor])
 
 
+def _get_packed_type(row_size: int) -> np.dtype[np.void]:
+    return np.dtype([("scale", "<f4", (1,)), ("codes", "<i2", (row_size,))])
+
+
+def pack_sketches(sketches: Floats) -> bytes:
+    """Returns the rows of a finite matrix at 16 bits a value, which halves what a site sends to the leader."""
+    packed = np.empty(len(sketches), _get_packed_type(sketches.shape[1]))
+    packed["scale"] = scales = np.maximum(np.abs(sketches).max(axis=1, keepdims=True) / 32767, np.finfo("f4").tiny)
+    packed["codes"] = np.rint(sketches / scales)
+    return packed.tobytes()
+
+
+def unpack_sketches(content: bytes, row_size: int) -> Floats:
+    """Inverts `pack_sketches`, with an error of at most 2 ** -16 of the largest value of each row."""
+    packed = np.frombuffer(content, _get_packed_type(row_size))
+    sketches: Floats = packed["codes"] * packed["scale"]
+    return sketches
+
+
 class Projection:
     """Multiplies each block by random signs and adds it to the sketch at a random rotation.
 

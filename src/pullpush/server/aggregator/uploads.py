@@ -12,6 +12,7 @@ from aiohttp import StreamReader
 from pullpush.algorithm.kernels import Bytes
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.settings import AlgorithmSettings
+from pullpush.algorithm.sketch import pack_sketches
 from pullpush.errors import RefusedError
 from pullpush.files import compute_hash
 from pullpush.protocol.messages import ContributionHeader, Receipt
@@ -130,4 +131,4 @@ class Uploads:
         )
         if not squared_norms.sum() <= MAX_NORM**2:
             raise RefusedError("non-finite", f"slice {index} holds NaN or infinity, or its norm exceeds {MAX_NORM:g}")
-        return sketch.tobytes(), squared_norms.tobytes(), tensor_sketches.tobytes()
+        return pack_sketches(sketch[None]), squared_norms.tobytes(), pack_sketches(tensor_sketches)

@@ -13,6 +13,7 @@ from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.algorithm.rules import create_rule
 from pullpush.algorithm.rules.interface import EMPTY_RULE_STATE, RuleInputs, RuleResult
 from pullpush.algorithm.shard_weights import compute_shard_weights
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 from pullpush.config import Config
 from pullpush.protocol.messages import Placement, PrepareReply, PrepareRequest, ReducePlan, StateDelta
 from pullpush.protocol.records import (
@@ -251,7 +252,9 @@ class Attempt:
                 add_transfer(
                     site, target, worker_counts[site] * slicing.get_payload_size(index, config.algorithm.upload_bits)
                 )
-                add_transfer(target, leader_site, worker_counts[site] * 4 * self._rule.sketch_size)
+                if tensor_count := slicing.get_tensor_range(index).stop - slicing.get_tensor_range(index).start:
+                    receipt_size = 2 * self._rule.sketch_size + tensor_count * (2 * TENSOR_SKETCH_SIZE + 12)
+                    add_transfer(target, leader_site, worker_counts[site] * receipt_size)
                 add_transfer(
                     sites[name],
                     site,

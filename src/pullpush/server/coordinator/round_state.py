@@ -9,7 +9,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.rules import create_rule
-from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
+from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE, unpack_sketches
 from pullpush.config import Config
 from pullpush.protocol.messages import ContributionHeader, Placement, Receipt, Refusal
 from pullpush.storage.model_state import Slicing
@@ -231,9 +231,9 @@ class RoundState:
         for index in self._slicing.parameter_indices:
             receipt = receipts[index]
             tensors = self._slicing.get_tensor_range(index)
-            sketch += np.frombuffer(receipt.sketch, np.float32)
+            sketch += unpack_sketches(receipt.sketch, self._sketch_size)[0]
             squared_norms[tensors] += np.frombuffer(receipt.squared_norms)
-            tensor_sketches[tensors] += np.frombuffer(receipt.tensor_sketches, (np.float32, TENSOR_SKETCH_SIZE))
+            tensor_sketches[tensors] += unpack_sketches(receipt.tensor_sketches, TENSOR_SKETCH_SIZE)
         locations = [(name, receipt.token) for (_, name), receipt in zip(keys, receipts, strict=True)]
         delivered_at = previous.delivered_at if previous else now
         slice_hashes = tuple(receipt.payload_hash for receipt in receipts)
