@@ -9,7 +9,7 @@ loopback or in network namespaces with capped links:
 On separate machines, write a cluster file with `plan`, copy its directory to every host, and then run `model` and
 `pullpush server` on the server hosts, `workers` on the worker hosts, and `report` anywhere. Give all of them the same
 options. An auditor host runs `pullpush auditor` with `python -m benchmarks.sync_resnet`.
-Workers are spread evenly over hosts, so sites with more hosts are larger. After the run, `usage` on a server
+Workers are spread evenly over hosts, and a host may be listed several times. After the run, `usage` on a server
 host prints its servers' CPU time and peak memory, and the bytes that it sent to other sites.
 """
 

@@ -89,7 +89,7 @@ def _get_round_seconds(options, config, index, round_number):
     seconds = options.compute_seconds
     if config.worker_sites[index] == options.slow_site:
         seconds *= _SLOW_SITE_FACTOR
-    elif options.stragglers:
+    elif options.stragglers and round_number > 2:  # The first rounds have no deadline, and are not measured.
         seconds *= get_relative_slowdown(config.worker_count, round_number, options.seed, index)
     if options.together:  # All workers stop at one instant of the wall clock, which hosts share closely enough.
         seconds -= time.time() % seconds
