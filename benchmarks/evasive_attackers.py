@@ -3,11 +3,17 @@
 This module stands in for both `pullpush.cli` and `pullpush.demo.fleet`. `benchmarks.real_attacks` starts it, with an
 attack such as `backdoor+cautious+silent@40` in ATTACK_VARIABLE: one of the demo's or `forged-offsets`, any MODIFIERS,
 and the first round.
+
+The demo's workers share few cores, so its auditors would replay ten times as many rounds as a fleet's. Here each
+replayed round lasts as long as a round of the run.
 """
 
+import asyncio
+import json
 import os
 import runpy
 import sys
+import time
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
@@ -15,6 +21,8 @@ from unittest import mock
 import numpy as np
 
 from pullpush.algorithm.batch_norm.offsets import Offsets
+from pullpush.auditor import replay_process
+from pullpush.auditor.replay_process import ReplayProcess
 from pullpush.demo import run, training
 from pullpush.demo.attacker import Attacker
 from pullpush.launcher.processes import ManagedProcess
@@ -93,6 +101,31 @@ class EvasiveAttacker(Attacker):
                 offsets.anchors[:] = _FORGED_ANCHOR_SIZE * directions
 
 
+def measure_round_seconds():
+    """Returns the median duration of the last five rounds, or 0 in the first two."""
+    path = Path(sys.argv[1]).with_name("rounds.jsonl")
+    lines = path.read_text().split("\n")[:-1] if path.exists() else []
+    times = [json.loads(line)["committed_at"] for line in lines[-6:]]
+    return float(np.median(np.diff(times))) if len(times) > 2 else 0.0
+
+
+class PacedReplayProcess(ReplayProcess):
+    """Keeps its slot for as long as a replay on a worker's hardware would."""
+
+    _rounds = ()
+
+    def send_job(self, job):
+        self._rounds = [replayed.commit.round for replayed in job.rounds] if job.sketch_seed is not None else ()
+        super().send_job(job)
+
+    async def wait_for_result(self, result_type, timeout_seconds):
+        started_at = time.monotonic()
+        result = await super().wait_for_result(result_type, timeout_seconds)
+        round_count = sum(number <= (result.mismatched_round or number) for number in self._rounds)
+        await asyncio.sleep(started_at + round_count * measure_round_seconds() - time.monotonic())
+        return result
+
+
 def create_process(name, command, log_path, environment, **options):
     """Starts this module in place of the demo's fleet."""
     command = [__spec__.name if word == "pullpush.demo.fleet" else word for word in command]
@@ -104,6 +137,7 @@ def create_process(name, command, log_path, environment, **options):
 if __name__ == "__main__":
     with (
         mock.patch.object(run, "ManagedProcess", create_process),
+        mock.patch.object(replay_process, "ReplayProcess", PacedReplayProcess),
         mock.patch.object(training, "Attacker", EvasiveAttacker),
     ):
         runpy.run_module("pullpush.cli" if sys.argv[1] == "demo" else "pullpush.demo.fleet", run_name="__main__")
