@@ -32,6 +32,7 @@ from pullpush.protocol.audit_task import AuditTask
 from pullpush.protocol.layout import Layout
 from pullpush.worker.audit.replay_files import Recording, ReplaySetup
 from pullpush.worker.state import CarriedState
+from pullpush.worker.torch.data_order import DataOrder
 from pullpush.worker.torch.local_round import LocalRound
 from pullpush.worker.torch.nested_state import unflatten_state
 from pullpush.worker.torch.recording_driver import RecordingDriver
@@ -227,6 +228,22 @@ def test_state_cannot_set_an_option_of_the_optimizer(recorded):
     assert report.outcome == "missing_state" and "maximize" in report.detail
 
 
+@pytest.mark.xfail(strict=True, reason="Only the replay of the forging round checks the cursor: docs/known-issues.md")
+def test_round_from_a_forged_data_cursor_does_not_match(tmp_path):
+    def train_with_forged_cursor(index):
+        def set_round(order, current, set_round=DataOrder.set_round):
+            if (order._round_number, current.number) == (2, 3):
+                order._cursor.epoch += 1000
+                order.suspend()
+            set_round(order, current)
+
+        DataOrder.set_round = set_round
+        train("sgd", {}, index)
+
+    recorded = RecordedRound(tmp_path, train_with_forged_cursor)
+    assert recorded.audit(script=partial(train, "sgd", {})).outcome != "match"
+
+
 def test_structure_of_a_state_is_limited_in_size():
     with pytest.raises(ValueError, match="the structure has 33554433 bytes"):
         unflatten_state({"structure": np.frombuffer(b"0".ljust(2**25 + 1), np.uint8)})
@@ -254,9 +271,9 @@ def test_failure_of_the_auditors_script_is_lost(recorded):
     assert report.outcome == "lost" and "/no/shard-2" in report.detail
 
 
-def test_replays_that_disagree_are_lost(recorded):
+def test_replays_that_disagree_are_a_missing_state(recorded):
     report = recorded.audit(script=lambda index: train("sgd", {"shift": os.getpid() * 1e-6}, index))
-    assert report.outcome == "lost" and "not deterministic" in report.detail
+    assert report.outcome == "missing_state" and "not deterministic" in report.detail
 
 
 def test_unreadable_model_is_lost(recorded):

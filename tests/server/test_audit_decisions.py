@@ -8,14 +8,16 @@ from harness.audit_fleet import AuditFleet
 from pullpush.algorithm.audit.gaps import skip_round
 from pullpush.algorithm.audit.verdicts import Verdict
 from pullpush.algorithm.consensus import ConsensusState
-from pullpush.config import Config, SpareSpec, WorkerGroup
+from pullpush.config import AuditorSpec, Config, SpareSpec, WorkerGroup
 from pullpush.errors import RefusedError
 from pullpush.protocol import roster_changes
-from pullpush.protocol.audit import ReplayClaim
+from pullpush.protocol.audit import AuditorPoll, ReplayClaim
+from pullpush.protocol.audit_task import AuditedContribution
 from pullpush.protocol.membership import Membership
 from pullpush.protocol.roster import Dismissal
 from pullpush.server.coordinator.audits import dismissals
-from pullpush.server.coordinator.audits.history import AuditHistory
+from pullpush.server.coordinator.audits.auditors import AuditorPool
+from pullpush.server.coordinator.audits.history import AuditHistory, Ledger
 from pullpush.server.coordinator.audits.weighing import SealedAudits
 from pullpush.server.coordinator.round_state import Contribution
 from tests.server.builders import create_config, create_header
@@ -44,6 +46,12 @@ def test_conviction_bars_every_index_of_its_host_until_a_pardon():
     assert roster_changes.plan_takeovers(pardoned, [0], {"first"}).roster.hosts[0] == "first"
     state = AuditHistory(fleet.state).follow_roster(pardoned.roster).state
     assert state.standings.has_valid_state.tolist() == [False, False, True, True, True, True]
+
+
+def test_index_on_which_two_hosts_were_convicted_gets_no_further_spare():
+    convicted = dismissals.add_dismissals(create_membership(), [CONVICTION, replace(CONVICTION, host="earlier spare")])
+    assert roster_changes.plan_takeovers(convicted, [1], {"spare"}) == convicted
+    assert roster_changes.plan_takeovers(convicted, [0], {"spare"}).roster.hosts[0] == "spare"
 
 
 def test_host_that_the_rule_replaced_never_gets_its_index_back():
@@ -128,3 +136,14 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
     worker = ConsensusState(fleet.settings, np.zeros(1, np.int64))
     worker.record_work(rate_sums, min(steps / round_steps, 1))
     assert weights.history.state.histories.last_gains[0] == pytest.approx(worker._block_gains)
+
+
+@pytest.mark.xfail(strict=True, reason="It looks like an auditor with a wrong environment: docs/known-issues.md")
+def test_attackers_that_hold_all_shards_of_an_auditor_cannot_claim_another_environment():
+    claim = ReplayClaim(state_hash="", batch_count=1, is_reset=True, rate_sums=b"", environment_hash="unknown")
+    contribution = AuditedContribution(header=replace(create_header(), replay=claim), slice_hashes=(), gain_factor=1)
+    history = AuditHistory(AuditFleet(10).state, Ledger(contributions={0: (contribution,)}))
+    pool = AuditorPool(now=0)
+    pool.set_fleet([AuditorSpec(name="auditor", host="localhost", port=1, site="a")], ["a", *"b" * 9], history)
+    pool.add_poll("auditor", AuditorPoll(incarnation="first", environment={"device": "cpu"}), now=0)
+    assert pool.find_unverifiable({0: claim}, now=0) == {0}

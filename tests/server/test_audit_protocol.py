@@ -6,6 +6,7 @@ import pytest
 from harness.mock_audits import ENVIRONMENT, start_mock_fleet, wait_until
 from pullpush.errors import RefusedError
 from pullpush.protocol import routes
+from pullpush.protocol.batch_norm import BatchNormReport, FirstLayerSample
 from pullpush.transport.credentials import Identity
 
 
@@ -63,6 +64,17 @@ def test_aggregator_refuses_an_invalid_claim(tmp_path):
         worker.header_changes = {"replay": None}
         with pytest.raises(RefusedError, match="needs a replay claim"):
             fleet.send_contributions([0])
+
+
+def test_header_with_an_integer_beyond_64_bits_does_not_stop_the_run(tmp_path):
+    """JSON has such integers, but the MessagePack of the aggregator's report to the leader does not."""
+    with start_mock_fleet(tmp_path) as fleet:
+        sample = FirstLayerSample(layer=2**70, is_pretrained=False, values=b"")
+        fleet.workers[0].header_changes = {"batch_norm": BatchNormReport(first_layer=sample)}
+        with pytest.raises(RefusedError, match="first_layer"):
+            fleet.send_contributions([0])
+        fleet.stop_worker(0)
+        assert fleet.run_rounds().contributors == (1, 2, 3, 4)
 
 
 def test_two_mismatches_by_two_auditors_convict_and_a_spare_takes_the_index(tmp_path):

@@ -128,7 +128,7 @@ class Replayer:
     async def _judge_job(
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
     ) -> ReplayResult:
-        """Raises UnavailableError unless the outcome is certainly the worker's doing.
+        """Raises UnavailableError if the worker cannot have caused the failure.
 
         A mismatch must come out the same twice. A failure must not happen without the worker's input. A crash must
         happen twice, but a timeout only once, since a worker could otherwise occupy the slot for twice as long.
@@ -143,8 +143,9 @@ class Replayer:
             else:
                 if result.outcome != "mismatch" or result in results:
                     return result
-                if results:
-                    raise UnavailableError(f"two replays disagree, so the script is not deterministic: {result.detail}")
+                if results:  # As `lost`, a state that caused this would escape every audit.
+                    detail = f"two replays disagree, so the script is not deterministic: {result.detail}"
+                    return ReplayResult(outcome="missing_state", detail=detail)
                 results.append(result)
             process = None
         try:

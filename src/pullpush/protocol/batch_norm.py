@@ -34,7 +34,7 @@ class Layer:
 class FirstLayerSample(Struct, frozen=True, kw_only=True):
     """Some channels of the layer that runs first, normalized by the committed buffers, before it has trained."""
 
-    layer: int
+    layer: Annotated[int, Meta(ge=0, le=MAX_TENSOR_COUNT)]
     is_pretrained: bool
     values: Annotated[bytes, Meta(max_length=8 * SAMPLED_CHANNEL_COUNT)]
     """The float32 means, then the deviations."""

@@ -3,6 +3,7 @@
 See journal/host-principal.md and journal/quorum-of-indices-in-use.md.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence, Set
 
 from msgspec.structs import replace
@@ -202,13 +203,15 @@ def find_quorum_problem(
 def plan_takeovers(membership: Membership, vacant_indices: Iterable[int], waiting_hosts: Set[str]) -> Membership:
     """Gives each vacant index to a waiting spare of its site, or else back to its listed host if that is waiting.
 
-    Spares that are in use are filled first, so one index at a time uses no more machines than all at once.
+    Spares that are in use are filled first, so one index at a time uses no more machines than all at once. An index on
+    which two hosts were convicted stays vacant: if its auditor's shard is wrong, it would get every spare convicted.
     """
     roster = get_roster(membership)
     sites = _list_sites(membership)
     vacant = set(vacant_indices).difference(roster.drained_indices)
     available_hosts = set(waiting_hosts).difference(roster.revoked_hosts, roster.group_by_host(vacant))
-    for index in sorted(vacant):
+    convictions = Counter(entry.worker for entry in roster.dismissals if entry.is_conviction and not entry.is_pardoned)
+    for index in sorted(index for index in vacant if convictions[index] < 2):
         spares = [
             spare for spare in roster.spares if spare.used_count < spare.count and spare.site in (None, sites[index])
         ]
