@@ -9,7 +9,6 @@ replayed round lasts as long as a round of the run.
 """
 
 import asyncio
-import json
 import os
 import runpy
 import sys
@@ -102,10 +101,9 @@ class EvasiveAttacker(Attacker):
 
 
 def measure_round_seconds():
-    """Returns the median duration of the last five rounds, or 0 in the first two."""
-    path = Path(sys.argv[1]).with_name("rounds.jsonl")
-    lines = path.read_text().split("\n")[:-1] if path.exists() else []
-    times = [json.loads(line)["committed_at"] for line in lines[-6:]]
+    """Returns the median duration of the last five rounds, or 0 until two have committed."""
+    paths = sorted(Path(sys.argv[1]).parent.glob("data/replica-0/rounds/*.record"))
+    times = [path.stat().st_mtime for path in paths[-6:]]
     return float(np.median(np.diff(times))) if len(times) > 2 else 0.0
 
 

@@ -120,7 +120,6 @@ def test_leader_expects_the_drift_gain_of_a_worker_in_a_round_that_finish_by_has
     audits = SealedAudits(
         history=AuditHistory(fleet.state),
         round_number=1,
-        generation=0,
         settings=fleet.settings,
         secret=fleet.secret,
         contributions={0: Contribution(header, [], None, None, None, 0, ())},
