@@ -3,6 +3,7 @@
 import asyncio
 import math
 import struct
+import time
 from collections.abc import Iterator, Set
 
 import numpy as np
@@ -17,8 +18,11 @@ from pullpush.transport.client import Transport
 from pullpush.transport.streams import read_pieces
 from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS
 
-PEER_TIMEOUT_SECONDS = 0.15
+PEER_TIMEOUT_SECONDS = 0.12
 """From the end of a worker's own share until it asks the aggregators for the pieces that its peers have not sent."""
+MIN_PEER_BYTES_PER_SECOND = 40e6
+"""At this combined rate, peers postpone the timeout: the worker's own link or CPU may be the limit. Pieces earn time
+only by their size, and none can be saved up, so a peer gains little by sending slowly."""
 TAG_SIZE = 8
 FRAME_HEADER = struct.Struct(f"!{TAG_SIZE}sI")
 """The attempt's tag and the piece's number. The piece follows."""
@@ -62,6 +66,7 @@ class RelayedDownload:
         self._completed = [asyncio.Event() for _ in layout.slice_ranges]
         self._fetching_slices = set(range(len(layout.slice_ranges)))
         """Those whose first request has not ended."""
+        self._timeout_at = 0.0
 
     def cancel(self) -> None:
         """Ignores all later pieces of peers, since the next attempt reuses the outputs. Cancel `fetch_slice` too."""
@@ -75,7 +80,9 @@ class RelayedDownload:
 
         async def wait_for_peers() -> bool:
             await self.changed.wait_until(lambda: not self._fetching_slices)
-            return await asyncio.sleep(PEER_TIMEOUT_SECONDS, False)
+            while (seconds := self._timeout_at - time.monotonic()) > 0:
+                await asyncio.sleep(seconds)
+            return False
 
         try:
             # All members take an aggregator's slices one by one, in the order in which it sums them.
@@ -85,6 +92,7 @@ class RelayedDownload:
             await self._fetch_pieces(transport, aggregator, index, selected)
         finally:
             self._fetching_slices.discard(index)
+            self._timeout_at = time.monotonic() + PEER_TIMEOUT_SECONDS
             self.changed.notify()
         await race(wait_for_peers(), self._completed[index].wait())
         # Peers go on sending the first pieces, so a slow one still helps.
@@ -101,6 +109,8 @@ class RelayedDownload:
             if compute_digest(piece) != self._digests[number]:
                 return False
             self._store_piece(number, np.frombuffer(piece, np.uint8))
+            self._timeout_at += len(piece) / MIN_PEER_BYTES_PER_SECOND
+            self._timeout_at = min(self._timeout_at, time.monotonic() + PEER_TIMEOUT_SECONDS)
         return True
 
     def _store_piece(self, number: int, piece: Bytes) -> None:
