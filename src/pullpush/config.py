@@ -66,6 +66,8 @@ class RunSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     relay: bool | None = None
     """Whether groups of workers share each download. None decides by the bytes saved: see journal/download-relay.md."""
     relay_port: Port | None = None
+    stagger_stops: bool | None = None
+    """False gives every worker the same deadline, so that the uploads queue: see journal/staggered-stops.md."""
     snapshot_interval: Annotated[int, Meta(ge=1, le=256)] = 16
     data_directory: str = "data"
     credentials_directory: str = "credentials"

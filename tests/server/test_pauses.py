@@ -32,6 +32,14 @@ def test_periodic_pauses_are_measured_and_predicted_for_their_rounds(period):
         assert tracker.paused_seconds == pytest.approx(sum(pauses))
 
 
+def test_slow_first_step_is_predicted_once_and_at_its_usual_length():
+    """The longest of the last six, and twice for a round with more steps than the last, stretched the deadline."""
+    tracker = PauseTracker()
+    for first_seconds, step_count in ((0.01, 500), (2.0, 500), (0.51, 480), (0.51, 460), (0.51, 440)):
+        run_round(tracker, [first_seconds] + [0.01] * (step_count - 1))
+    assert tracker.predict_paused_seconds(500) == pytest.approx(0.5)
+
+
 def test_pauses_that_have_stopped_are_not_predicted():
     tracker = PauseTracker()
     run_round(tracker, [0.05] * 5 + [2.0, 0.05, 2.0] + [0.05] * 12)

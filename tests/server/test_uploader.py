@@ -5,6 +5,7 @@ import contextlib
 from types import SimpleNamespace
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -26,7 +27,7 @@ def test_retries_back_off_only_after_a_duplicate_refusal(reasons, expected_delay
     async def request(*arguments, **options):
         if reason := next(remaining_reasons, None):
             raise RefusedError(reason, "")
-        yield mock.AsyncMock()
+        yield SimpleNamespace(read=mock.AsyncMock(return_value=msgspec.msgpack.encode(0.5)))
 
     uploader = Uploader(SimpleNamespace(transport=SimpleNamespace(request=request), changed=Signal()))
     with mock.patch("asyncio.sleep") as sleep:
@@ -34,12 +35,15 @@ def test_retries_back_off_only_after_a_duplicate_refusal(reasons, expected_delay
     assert [call.args[0] for call in sleep.call_args_list] == pytest.approx(expected_delays)
     assert uploader.refusal is None
     assert list(uploader.acknowledged_at) == [0]
+    assert uploader.window_seconds == 0.5
 
 
 @pytest.mark.parametrize(("incarnation", "generation", "expected_count"), [("a", 0, 1), ("b", 0, 2), ("a", 1, 2)])
 def test_new_leader_causes_an_upload_only_if_the_aggregator_dropped_the_slice(incarnation, generation, expected_count):
     """OTHER-1"""
     connection = mock.MagicMock(error=None, site="a", changed=Signal())
+    response = connection.transport.request.return_value.__aenter__.return_value
+    response.read = mock.AsyncMock(return_value=msgspec.msgpack.encode(0.0))
 
     async def announce(incarnation, generation):
         placement = Placement({"a": ["aggregator-0"]}, ["aggregator-0"], {"aggregator-0": incarnation})

@@ -45,7 +45,7 @@ from pullpush.worker.environment import (
 )
 from pullpush.worker.pauses import PauseTracker
 from pullpush.worker.round_arrays import Outcome, Round, RoundArrays, create_round
-from pullpush.worker.round_timer import RoundTimer
+from pullpush.worker.round_timer import RoundTimer, compute_upload_position
 from pullpush.worker.transfers import order_slices
 from pullpush.worker.uploader import Uploader
 from pullpush.worker.views import ViewDict
@@ -201,7 +201,8 @@ class ArrayWorker:
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
         is_consecutive = self._round is not None and self._round.number == head.round
-        self._timer.start_round(self._connection.opened_at if is_consecutive else None)
+        position = 0.0 if self.config.run.stagger_stops is False else compute_upload_position(self.index, head.round)
+        self._timer.start_round(self._connection.opened_at if is_consecutive else None, position)
         self._pauses.start_round(self._timer.started_at)
         self._local_steps = head.next_local_steps or self.config.run.local_steps
         if self._uploader.refusal == "wrong-steps":
@@ -271,7 +272,7 @@ class ArrayWorker:
             header = replace(header, batch_norm=batch_norm, clipped_step_count=clipped_step_count, replay=replay)
             header = replace(header, metrics=metrics or {})
             refusal = self._upload_until_commit(header, on_encoded)
-            self._timer.add_upload(self.milestones["delivered"] - stopped_at)
+            self._timer.add_upload(self.milestones["delivered"] - stopped_at, self._uploader.window_seconds)
         if refusal == "non-finite":
             self._consensus.reset()
             if self._correction_files:

@@ -10,6 +10,7 @@ MIN_PAUSE_FACTOR = 10
 _MIN_STEP_SAMPLE_COUNT = 3
 _STEP_SAMPLE_COUNT = 32
 _PAUSE_SAMPLE_COUNT = 6
+_FIRST_STEP_SAMPLE_COUNT = 3
 
 
 class PauseTracker:
@@ -21,6 +22,8 @@ class PauseTracker:
         self._step_seconds = deque[float](maxlen=_STEP_SAMPLE_COUNT)
         self._pause_seconds = deque[float](maxlen=_PAUSE_SAMPLE_COUNT)
         self._pause_positions = deque[int](maxlen=_PAUSE_SAMPLE_COUNT)
+        self._first_step_pauses = deque[float](maxlen=_FIRST_STEP_SAMPLE_COUNT)
+        """Preparing a round can make its first step slow. That recurs with the rounds, whatever their step counts."""
         self._position = 0
         """The steps of all rounds so far."""
         self._was_slow = False
@@ -43,14 +46,20 @@ class PauseTracker:
         self._stepped_at = now
         self._position += added_count
         is_slow = False
+        pause_seconds = 0.0
         if seconds > MIN_PAUSE_SECONDS and len(self._step_seconds) >= _MIN_STEP_SAMPLE_COUNT:
             usual_seconds = added_count * statistics.median(self._step_seconds)
             is_slow = seconds > MIN_PAUSE_FACTOR * usual_seconds
             if is_slow and not self._was_slow:  # Several slow steps in a row are a new step rate.
-                self.paused_seconds += seconds - usual_seconds
+                pause_seconds = seconds - usual_seconds
+                self.paused_seconds += pause_seconds
                 self._paused_until = now
-                self._pause_seconds.append(seconds - usual_seconds)
-                self._pause_positions.append(self._position)
+        if step_count == added_count:
+            self._first_step_pauses.append(pause_seconds)
+            pause_seconds -= self._predict_first_step_pause()
+        if pause_seconds > MIN_PAUSE_SECONDS * (1 - 1 / MIN_PAUSE_FACTOR):
+            self._pause_seconds.append(pause_seconds)
+            self._pause_positions.append(self._position)
         self._was_slow = is_slow
         self._step_seconds.append(seconds / added_count)
 
@@ -59,7 +68,13 @@ class PauseTracker:
         return due_at + self.paused_seconds if self._paused_until > due_at + MIN_PAUSE_SECONDS else due_at
 
     def predict_paused_seconds(self, step_count: int) -> float:
-        """Returns the pauses within the next `step_count` steps, if they keep their period."""
+        """Returns the pauses within a next round of `step_count` steps, if they keep their period."""
+        return self._predict_first_step_pause() + self._predict_periodic_pauses(step_count)
+
+    def _predict_first_step_pause(self) -> float:
+        return statistics.median_low(self._first_step_pauses or [0.0])
+
+    def _predict_periodic_pauses(self, step_count: int) -> float:
         if len(self._pause_positions) < 2:
             return 0.0
         period = statistics.median_low(later - earlier for earlier, later in pairwise(self._pause_positions))

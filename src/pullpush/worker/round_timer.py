@@ -4,8 +4,16 @@ import statistics
 import time
 from collections import deque
 
+MAX_STAGGER_FRACTION = 0.12
+"""Of a round. The mean worker loses half as much of its steps: see journal/staggered-stops.md."""
 _SAMPLE_COUNT = 3
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 _MAX_PROJECTED_SECONDS = 1e7  # The limit of a ContributionHeader.
+
+
+def compute_upload_position(worker_index: int, round_number: int) -> float:
+    """Returns how early a worker uploads, from 0 to 1. Consecutive indices, and consecutive rounds, spread evenly."""
+    return float((worker_index + round_number) * _GOLDEN_RATIO % 1)
 
 
 class RoundTimer:
@@ -17,22 +25,29 @@ class RoundTimer:
         self._setup_seconds = deque([0.0], maxlen=_SAMPLE_COUNT)
         self._upload_seconds = deque[float](maxlen=_SAMPLE_COUNT)
         self._expected_upload_seconds = 0.0
+        self._upload_position = 0.0
+        self._window_seconds = 0.0
 
-    def start_round(self, announced_at: float | None) -> None:
+    def start_round(self, announced_at: float | None, upload_position: float) -> None:
         """Notes that the local steps begin. `announced_at` is None if the worker did not train in the round before."""
+        self._upload_position = upload_position
         self.started_at = time.monotonic()
         if announced_at is not None:
             self._setup_seconds.append(self.started_at - announced_at)
-        self._expected_upload_seconds = statistics.median_low(self._upload_seconds or [0.0])
+        samples = self._upload_seconds or deque([0.0])
+        # Staggering removes the time in the aggregators' queues, which earlier samples include.
+        self._expected_upload_seconds = max(statistics.median_low(samples) - self._window_seconds, min(samples))
 
-    def add_upload(self, seconds: float) -> None:
-        """Takes the time from the last local step to the delivery of the contribution."""
+    def add_upload(self, seconds: float, window_seconds: float) -> None:
+        """Takes the time from the last local step to the delivery, and the aggregators' time for all uploads."""
+        self._window_seconds = window_seconds
         self._upload_seconds.append(seconds)
 
     def is_upload_due(self, due_at: float) -> bool:
-        """Returns whether the upload must start to arrive by `due_at`. Local steps get at least half of the time."""
-        upload_seconds = min(self._expected_upload_seconds, (due_at - self.started_at) / 2)
-        return time.monotonic() >= due_at - upload_seconds
+        """Returns whether to upload, in turn and by `due_at`. Local steps get at least half of the time."""
+        round_seconds = due_at - self.started_at
+        stagger_seconds = self._upload_position * min(self._window_seconds, MAX_STAGGER_FRACTION * round_seconds)
+        return time.monotonic() >= due_at - min(self._expected_upload_seconds + stagger_seconds, round_seconds / 2)
 
     def project_round_seconds(self, compute_seconds: float) -> float:
         """Returns the time from an announcement to the delivery, if the local steps take `compute_seconds`."""

@@ -31,12 +31,15 @@ class Uploader:
         """An unexpected exception that ended an upload."""
         self.acknowledged_at: dict[int, float] = {}
         """The time of each slice's first acknowledgement."""
+        self.window_seconds = 0.0
+        """The longest time over which an aggregator of the contribution asked its workers to spread their uploads."""
 
     def begin_contribution(self) -> None:
         """Forgets the previous contribution, whose uploads must be cancelled."""
         self.refusal = None
         self.error = None
         self.acknowledged_at = {}
+        self.window_seconds = 0.0
 
     async def upload_slice(self, header: ContributionHeader, index: int, payload: Bytes) -> None:
         """Keeps a slice on its aggregator, sending it again when that changes. Cancel it after the commit."""
@@ -87,7 +90,8 @@ class Uploader:
             retry_seconds = _UPLOAD_RETRY_SECONDS
             try:
                 async with self._slots.hold(name), transport.request(name, path, payload, headers=headers) as response:
-                    await response.read()
+                    window_seconds = msgspec.msgpack.decode(await response.read(), type=float)
+                self.window_seconds = max(self.window_seconds, window_seconds)
                 self._set_refusal(None)
                 self.acknowledged_at.setdefault(index, time.monotonic())
                 return

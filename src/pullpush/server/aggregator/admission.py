@@ -13,6 +13,7 @@ from pullpush.protocol.messages import (
     Refusal,
 )
 from pullpush.server.aggregator.state import AggregatorState
+from pullpush.server.aggregator.upload_window import UploadWindow
 from pullpush.server.aggregator.uploads import Uploads
 from pullpush.transport.client import CONTRIBUTION_HEADER
 from pullpush.transport.service import Call, Service
@@ -32,9 +33,10 @@ class Admission:
     def __init__(self, service: Service, state: AggregatorState) -> None:
         self._service = service
         self._state = state
+        self.window = UploadWindow()
         service.add_route(routes.CONTRIBUTE, self._handle_contribute)
 
-    async def _handle_contribute(self, call: Call) -> bool:
+    async def _handle_contribute(self, call: Call) -> float:
         worker, host = call.parse_worker_index(), self._service.get_host(call)
         (index,) = msgspec.convert(call.arguments, tuple[int], strict=False)
         try:
@@ -57,7 +59,7 @@ class Admission:
         if receipt:
             for link in self._state.links:
                 link.add_receipt(receipt)
-        return True
+        return self.window.get_seconds(uploads.previous_byte_count)
 
     def _report_refusal(self, refusal: Refusal) -> None:
         if self._state.uploads and refusal.slice_index in self._state.uploads.slicing.indices:

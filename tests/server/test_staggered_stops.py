@@ -1,0 +1,56 @@
+"""Workers stop in turn, over the time that their aggregators need for all uploads."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from pullpush.server.aggregator.upload_window import UploadWindow
+from pullpush.worker import round_timer
+from pullpush.worker.round_timer import RoundTimer, compute_upload_position
+
+
+def find_stop_time(monkeypatch, position, uploads, due_at=20.0):
+    """`uploads` are the earlier rounds' pairs of the upload's duration and the window."""
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(round_timer, "time", clock)
+    timer = RoundTimer()
+    for seconds, window_seconds in uploads:
+        timer.add_upload(seconds, window_seconds)
+    timer.start_round(None, position)
+    while not timer.is_upload_due(due_at):
+        clock.now += 0.001
+    return pytest.approx(clock.now, abs=0.002)
+
+
+def test_positions_spread_over_a_host_and_rotate():
+    positions = np.array([[compute_upload_position(index, number) for index in range(8, 16)] for number in range(100)])
+    assert np.diff(np.sort(positions), axis=1).min() > 0.08
+    assert positions.mean(axis=0) == pytest.approx(0.5, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("position", "window_seconds", "expected"),
+    [(0.0, 2.0, 19.9), (0.5, 2.0, 18.9), (1.0, 0.0, 19.9), (1.0, 99.0, 17.5)],
+)
+def test_stop_precedes_the_deadline_by_a_bounded_part_of_the_window(monkeypatch, position, window_seconds, expected):
+    assert find_stop_time(monkeypatch, position, [(0.1, window_seconds)]) == expected
+
+
+@pytest.mark.parametrize(("window_seconds", "expected"), [(0.0, 18.5), (2.0, 19.9)])
+def test_earlier_time_in_the_queue_is_not_reserved_again(monkeypatch, window_seconds, expected):
+    assert find_stop_time(monkeypatch, 0.0, [(seconds, window_seconds) for seconds in (0.1, 1.5, 1.6)]) == expected
+
+
+def test_window_follows_the_link_despite_bursts_and_slow_senders():
+    window = UploadWindow()
+    assert window.get_seconds(400e6) == 0
+    for byte_count in [25e6] * 10 + [150e6] + [100] * 20 + [0] * 100:
+        window.add_sample(int(byte_count), 0.1)
+    assert window.get_seconds(400e6) == pytest.approx(0.9 * 1.6)
+
+
+def test_paused_aggregator_of_a_small_model_has_no_large_window():
+    window = UploadWindow()
+    window.add_sample(100, 5.0)
+    assert window.get_seconds(500_000) < 0.02
