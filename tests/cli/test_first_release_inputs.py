@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.clusters import LARGE_RUN_SETTINGS
 from pullpush.algorithm.settings import AlgorithmSettings
@@ -55,13 +56,14 @@ def test_template_of_the_first_release_without_a_summary_is_refused(tmp_path):
 
 
 def test_defaults_that_a_template_copied_from_the_first_release_do_not_pin_a_new_run(tmp_path):
-    with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=3, algorithm=LARGE_RUN_SETTINGS) as cluster:
+    copied = replace(LARGE_RUN_SETTINGS, download_bits=8)
+    with LocalCluster.create(tmp_path, RunSettings(rounds=1), worker_count=3, algorithm=copied) as cluster:
         path = cluster.config.path
-    assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
+    assert Config.load(path).algorithm == copied
     path.write_text(path.read_text().replace("format_version = 2", ""))
-    assert Config.load(path).algorithm == AlgorithmSettings()
+    assert Config.load(path).algorithm == AlgorithmSettings(download_bits=8)
     path.write_text(path.read_text().replace('rule = "spectral"', ""))  # `init` wrote every key.
-    assert Config.load(path).algorithm == LARGE_RUN_SETTINGS
+    assert Config.load(path).algorithm == copied
 
 
 def test_second_copy_of_a_truncated_archive_without_an_index_fails_verification(tmp_path):

@@ -68,7 +68,6 @@ def test_run_of_an_earlier_release_keeps_its_codecs_in_a_large_fleet(download_bi
     settings = create_slicing(download_bits=download_bits).manifest.get_algorithm(config)
     assert (settings.download_bits, settings.site_sum_bits) == (download_bits, site_sum_bits)
     assert (settings.quantizer, settings.has_sum_feedback) == ("peak", False)
-    config = create_config(worker_count=64, algorithm=AlgorithmSettings(download_bits=3))
     settings = create_manifest(config).get_algorithm(config)
     assert (settings.download_bits, settings.site_sum_bits) == (3, 3)
     assert (settings.quantizer, settings.has_sum_feedback) == ("fitted", True)

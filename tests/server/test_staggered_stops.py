@@ -44,13 +44,17 @@ def test_earlier_time_in_the_queue_is_not_reserved_again(monkeypatch, window_sec
 
 def test_window_follows_the_link_despite_bursts_and_slow_senders():
     window = UploadWindow()
-    assert window.get_seconds(400e6) == 0
+    for round_number, byte_count in ((1, 200_000_000), (1, 200_000_000), (2, 1)):
+        window.add_slice(round_number, byte_count)
+    assert window.get_seconds() == 0
     for byte_count in [25e6] * 10 + [150e6] + [100] * 20 + [0] * 100:
         window.add_sample(int(byte_count), 0.1)
-    assert window.get_seconds(400e6) == pytest.approx(0.9 * 1.6)
+    assert window.get_seconds() == pytest.approx(0.9 * 1.6)
 
 
 def test_paused_aggregator_of_a_small_model_has_no_large_window():
     window = UploadWindow()
     window.add_sample(100, 5.0)
-    assert window.get_seconds(500_000) < 0.02
+    for round_number in (1, 2):
+        window.add_slice(round_number, 500_000)
+    assert 0 < window.get_seconds() < 0.02

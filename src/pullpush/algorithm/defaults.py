@@ -23,6 +23,8 @@ _DRIFT_GAIN_PER_HORIZON = 3.0
 _DRIFT_GAIN_PER_DECAY = 5.0
 """`drift_gain / (1 - drift_decay)`. The correction multiplies a persistent error of the aggregate by 1 + this."""
 _MIN_GAIN_FOR_TENSOR_MOMENTS = 4.0
+_MIN_WORKERS_FOR_SHORT_DOWNLOAD = 32
+"""A smaller fleet saves little time, and keeps bytes that no server fault changes: see journal/compression.md."""
 
 
 def _compute_max_horizon(round_count: int) -> float:
@@ -68,6 +70,7 @@ def resolve_settings(
         "drift_gain": round(drift_gain, 4),
         "drift_decay": round(1 - drift_gain / _DRIFT_GAIN_PER_DECAY, 4),
         "second_moment": "feature" if outer_gain >= _MIN_GAIN_FOR_TENSOR_MOMENTS else "output",
+        "download_bits": 3 if worker_count >= _MIN_WORKERS_FOR_SHORT_DOWNLOAD else 8,
     }
     values = msgspec.structs.asdict(settings)
     return ResolvedSettings(**{name: defaults[name] if value == AUTO else value for name, value in values.items()})

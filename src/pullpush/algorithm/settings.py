@@ -50,10 +50,8 @@ class AlgorithmSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     # Encoding
     upload_bits: UploadBits = 4
-    download_bits: DownloadBits = 8
-    """Also of the sums between sites. 3 takes 60% off the download, the traffic between sites and a stored aggregate.
-    It is off because three full-size runs under attack, at -1.6, +1.4 and 0 points, do not rule out a loss. Turn it on
-    where the links limit a round: see journal/compression.md."""
+    download_bits: DownloadBits | Auto = AUTO
+    """Also of the sums between sites."""
 
     def get_byzantine_count(self, worker_count: int) -> int:
         """Returns f, the number of Byzantine workers to tolerate."""
@@ -68,6 +66,7 @@ class ResolvedSettings(AlgorithmSettings, frozen=True, kw_only=True):
     drift_gain: float
     drift_decay: float
     second_moment: SecondMoment
+    download_bits: DownloadBits
     quantizer: Quantizer = "fitted"
     """For codes under 8 bits. The runs of releases up to 0.3.0 keep "peak", and have no error feedback on servers."""
 

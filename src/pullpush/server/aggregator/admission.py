@@ -45,7 +45,8 @@ class Admission:
             await self._state.wait_for_order(lambda: self._is_routed_here(worker, index, header))
             self._service.get_worker_index(call, self._state.revoked)  # An order may have moved the index meanwhile.
             uploads = self._check_contribution(worker, index, header, call.request.content_length)
-            receipt = await uploads.receive(worker, index, header, call.request.content, host)
+            with self.window.count_upload():
+                receipt = await uploads.receive(worker, index, header, call.request.content, host)
         except RefusedError as error:
             hosts = self._service.roster.hosts
             # A host must not be able to add refusals to the record of an index that is not its own.
@@ -57,9 +58,10 @@ class Admission:
                 self._report_refusal(Refusal(worker, index, header.round, "truncated"))
             raise
         if receipt:
+            self.window.add_slice(header.round, call.request.content_length or 0)
             for link in self._state.links:
                 link.add_receipt(receipt)
-        return self.window.get_seconds(uploads.previous_byte_count)
+        return self.window.get_seconds()
 
     def _report_refusal(self, refusal: Refusal) -> None:
         if self._state.uploads and refusal.slice_index in self._state.uploads.slicing.indices:

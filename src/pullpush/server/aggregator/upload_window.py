@@ -1,11 +1,12 @@
 """Measures the time that an aggregator needs for a round's uploads. See journal/staggered-stops.md."""
 
 import asyncio
+import contextlib
 import time
 from collections import deque
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from pullpush.server.aggregator.state import AggregatorState
 from pullpush.transport.peer_connection import WorkerAccounts
 
 MIN_QUEUE_LENGTH = 4
@@ -29,10 +30,29 @@ class UploadWindow:
     def __init__(self) -> None:
         self._samples = deque[_Sample](maxlen=_SAMPLE_COUNT)
         self._rate = float("inf")
+        self._queue_length = 0
+        self._round = -1
+        self._byte_count = self._previous_byte_count = 0
+        """Of the accepted slices of `_round`, and of the round with uploads before it."""
 
-    def get_seconds(self, round_byte_count: int) -> float:
-        """Returns the window for the bytes of one round: 0 until uploads have queued."""
-        return WINDOW_FACTOR * round_byte_count / max(self._rate, MIN_BYTES_PER_SECOND)
+    @contextlib.contextmanager
+    def count_upload(self) -> Iterator[None]:
+        """Counts an upload in progress, during the `with` block."""
+        self._queue_length += 1
+        try:
+            yield
+        finally:
+            self._queue_length -= 1
+
+    def add_slice(self, round_number: int, byte_count: int) -> None:
+        """Takes an accepted slice of the open round."""
+        if round_number != self._round:
+            self._round, self._previous_byte_count, self._byte_count = round_number, self._byte_count, 0
+        self._byte_count += byte_count
+
+    def get_seconds(self) -> float:
+        """Returns the window for as many bytes as the previous round had: 0 until uploads have queued."""
+        return WINDOW_FACTOR * self._previous_byte_count / max(self._rate, MIN_BYTES_PER_SECOND)
 
     def add_sample(self, byte_count: int, seconds: float) -> None:
         """Takes what arrived while uploads queued.
@@ -48,14 +68,10 @@ class UploadWindow:
                     self._rate = sample.rate
                 remaining_count -= sample.byte_count
 
-    async def sample_uploads(self, state: AggregatorState, accounts: WorkerAccounts) -> None:
+    async def sample_uploads(self, accounts: WorkerAccounts) -> None:
         """Never returns."""
-
-        def is_queueing() -> bool:
-            return state.uploads is not None and state.uploads.arriving_count >= MIN_QUEUE_LENGTH
-
         while True:
-            started_at, first_count, was_queueing = time.monotonic(), accounts.received_byte_count, is_queueing()
+            started_at, first_count, first_length = time.monotonic(), accounts.received_byte_count, self._queue_length
             await asyncio.sleep(SAMPLE_SECONDS)
-            if was_queueing and is_queueing():
+            if min(first_length, self._queue_length) >= MIN_QUEUE_LENGTH:
                 self.add_sample(accounts.received_byte_count - first_count, time.monotonic() - started_at)

@@ -43,23 +43,15 @@ class Uploads:
         self._is_audited = settings.rule == "audited"
         self.round = -1
         self.held: dict[tuple[int, int], HeldSlice] = {}
-        self.previous_byte_count = 0
-        """What it held at the end of the previous round."""
         self._arriving: dict[tuple[int, int], asyncio.Task[HeldSlice]] = {}
         self._free_allocations = defaultdict[int, list[Bytes]](list)
         """By size. Reuse avoids a page fault per 4 KiB."""
         self._max_payload_size = max(slicing.get_payload_size(index, self.bits) for index in slicing.parameter_indices)
         self._tokens = itertools.count(secrets.randbits(62))
 
-    @property
-    def arriving_count(self) -> int:
-        """The uploads in progress."""
-        return len(self._arriving)
-
     def open_round(self, round_number: int) -> None:
         """Drops everything that belongs to the previous round."""
         self.round = round_number
-        self.previous_byte_count = sum(len(held.payload) for held in self.held.values())
         for task in self._arriving.values():
             task.cancel()
         self._free_allocations.clear()
