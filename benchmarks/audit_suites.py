@@ -29,6 +29,12 @@ _ATTACKS = {
     "strikes hidden by resets": _create_attack("strike", period=28, resets_afterwards=True),
     "under the allowance": _create_attack("under-allowance", 1.9, is_independent=True, withholds_state=True),
     "backdoor under the allowance": _create_attack("under-allowance", 1.9, direction="backdoor"),
+    "backdoor under suspicion": _create_attack("under-allowance", 1.25, direction="backdoor"),
+    "backdoor with withheld states": _create_attack(
+        "under-allowance", 1.25, direction="backdoor", withholds_state=True
+    ),
+    "backdoor, four at a time": _create_attack("under-allowance", 1.9, direction="backdoor", max_active_count=4),
+    "backdoor strikes": _create_attack("strike", direction="backdoor", period=5),
     "one at a time": _create_attack("under-allowance", 1.25, max_active_count=1, withholds_state=True),
     "forged correction": _create_attack("forged-correction", 1.0, period=10),
     "forged momentum": _create_attack("forged-momentum", period=5),
@@ -65,6 +71,7 @@ def _list_full_size_rows(task: str) -> dict[str, dict]:
         | _list_attacks(scenario, 0.7)
         | _list_attacks(scenario, 0.7, ("withheld state", "absent"), "no spares", **_NO_SPARES)
         | _list_attacks(scenario, 0.9)
+        | _list_attacks(scenario, 0.97)
         | _list_attacks(scenario, 0.9, ["backdoor under the allowance"], "in all sites", is_spread_out=True)
     )
 
@@ -102,6 +109,8 @@ def _list_catalog() -> dict[str, dict]:
 
 _SMALL_FLEET = _create_scenario("long-tail", 64, 200)
 _TINY_FLEET = _create_scenario("long-tail", 20, 100)
+_LONG_RUN = _TINY_FLEET | {"round_count": 1500}
+_NIGHT = _create_scenario("mixture", 40, 1900, local_steps=500)
 _MINORITY = _create_scenario("mixture", 64, 200, exclusive_holder_count=4)
 _WARM_START = _MINORITY | {"round_count": 30, "local_steps": 500, "learning_rate": 0.01, "is_warm_start": True}
 _NO_PREVIOUS_ROUND = {"replays_previous_round": False}
@@ -110,6 +119,8 @@ _ABLATIONS = {
     "one strike": {"no hold": {"hold_score": 1e9}},
     "backdoor under the allowance": {
         "no recovery": {"recovery_decay": 1.0},
+        "velocity kept": {"clears_velocity": False},
+        "no quarantine": {"quarantines_similar_workers": False},
         "no resemblance": {"suspect_resemblance": 1e9},
         "no alert": {"alert_round_count": 0},
         "random picks only": {"suspect_share": 0.0, "alert_suspect_share": 0.0},
@@ -126,6 +137,10 @@ _ABLATIONS = {
         "no previous round": _NO_PREVIOUS_ROUND,
         "neither": _NO_CORRECTION_CHECK | _NO_PREVIOUS_ROUND,
     },
+    "two latent strikes": {
+        "picks ignore scores": {"max_pick_factor": 1.0},
+        "no reset": {"min_explained_fraction": 0.0},
+    },
     "forged momentum": {"no previous round": _NO_PREVIOUS_ROUND},
     "correction injection": {"ranked after the clip": {"ranks_unclipped": False}},
     "constant resets": {"no spares": _NO_SPARES, "no spares, full weight": _NO_SPARES | {"max_reset_rate": 1.0}},
@@ -139,10 +154,12 @@ SUITES = {
     "custom": {"custom": {}},
     **{task: _list_full_size_rows(task) for task in ("mixture", "long-tail", "cnn")},
     "20-workers": {"no attack": _TINY_FLEET} | _list_attacks(_TINY_FLEET, 0.7),
+    "20-workers-long": {"no attack": _LONG_RUN} | _list_attacks(_LONG_RUN, 0.7) | _list_attacks(_LONG_RUN, 0.9),
+    "night": {"no attack": _NIGHT} | _list_attacks(_NIGHT, 0.9),
     "64-workers": {"no attack": _SMALL_FLEET}
     | _list_attacks(_SMALL_FLEET, 0.0, ("split shift", "dead units", "flipped update", "flipped labels"))
     | _list_attacks(_SMALL_FLEET, 0.7),
-    "1000-workers": {"no attack": _LARGE_FLEET} | _list_attacks(_LARGE_FLEET, 0.7, ("withheld state", "backdoor")),
+    "1000-workers": {"no attack": _LARGE_FLEET} | _list_attacks(_LARGE_FLEET, 0.7),
     "catalog": _list_catalog(),
     "honest": {
         "classes of 4 workers": _MINORITY,
@@ -158,6 +175,9 @@ SUITES = {
     # On seeds 3 and 9, one shard has a third of the data or more.
     "dominant": {"no attack": _TINY_FLEET}
     | _list_attacks(_TINY_FLEET, 0.3, _DOMINANT_ATTACKS)
+    | {"no attack, 1,500 rounds": _LONG_RUN}
+    | _list_attacks(_LONG_RUN, 0.7, _DOMINANT_ATTACKS)
+    | _list_attacks(_LONG_RUN, 0.9, _DOMINANT_ATTACKS)
     | _list_attacks(_TINY_FLEET, 0.3, ["flipped update"], "not always audited", always_audited_weight=1.0)
     | _list_attacks(_TINY_FLEET, 0.3, ["flipped update"], "no recovery", recovery_decay=1.0)
     | _list_attacks(_TINY_FLEET, 0.3, ["flipped update"], "a running spare", spare_delay=1)

@@ -32,7 +32,7 @@ from pullpush.algorithm.audit.policy import AuditPolicy
 from pullpush.algorithm.settings import AlgorithmSettings
 
 RESULTS_PATH = Path(__file__).parent / "results" / "audits.jsonl"
-REPORTED_SEEDS = (70, 71, 72)
+REPORTED_SEEDS = (74, 75, 76)
 _SNAPSHOT_TENTHS = (3, 7, 9)
 _ATTACK_NAMES = {field.name for kind in (AttackOptions, Strategy) for field in fields(kind)}
 _FAULT_NAMES = {
