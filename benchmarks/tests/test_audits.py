@@ -1,5 +1,7 @@
 """The audited rule in the simulator, on runs of a second or two."""
 
+import functools
+
 import pytest
 
 from benchmarks.audit_attacks import FORGING_ATTACKS, LEGAL_ATTACKS
@@ -19,13 +21,13 @@ def test_crashes_and_lost_audits_convict_nobody_and_fail_no_correction():
 def test_workers_keep_every_state_that_is_picked_and_auditors_stay_within_their_capacity():
     result = run_once(RUN | {"lost_audit_probability": 0.0})
     assert result["honest_verdicts"].keys() == {"passed"}
-    assert 60 < result["replay_count"] + result["audit_count"] / 4 <= 2 * (50 + 2)
+    assert 60 < result["replay_count"] + result["audit_count"] / 5 <= 2 * (50 + 2)
 
 
 @pytest.mark.parametrize("attack", [*FORGING_ATTACKS, "label-flip", "scaled-split-shift"])
 def test_forging_attackers_are_removed_and_honest_workers_are_not(attack):
     result = run_once(RUN | {"attack": attack, "strength": 2.0, "start_progress": 0.2})
-    # Round r is revealed after r + 1, and its replay and the repetition take 1.75 rounds each.
+    # Round r is revealed after r + 1, and its replay and the repetition take 1.5 and 2.5 rounds.
     assert len(result["removal_delays"]) == 2
     assert min(result["removal_delays"]) >= 5
     assert result["honest_verdicts"].keys() <= {"passed", "none"}
@@ -62,3 +64,40 @@ def test_table_pairs_each_run_with_its_reference():
     lines = format_rows(rows, results, [0]).splitlines()[2:]
     expected = [f"{results[index]['accuracy'] - results[index + 1]['accuracy']:.1f}" for index in (0, 1)]
     assert [line.split(" | ")[3] for line in lines] == expected
+
+
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@functools.cache
+def measure_score(name="accuracy", **options):
+    return run_once({"worker_count": 20, "round_count": 100, "local_steps": 20, "seed": 0} | options)[name]
+
+
+DOMINANT_SHARD = {"task": "long-tail", "seed": 3}
+"""The largest shard has 67% of the data."""
+SORTED_SHARDS = {"class_group_count": 10, "adjustment_strength": 0.0, "has_stragglers": False}
+LARGEST_SHARDS = DOMINANT_SHARD | {"has_largest_shards": True, "start_progress": 0.3}
+
+
+@pytest.mark.parametrize("attack", ["flip-update", "label-flip"])
+@pytest.mark.parametrize(
+    ("options", "max_loss"),
+    [(LARGEST_SHARDS, 7), (SORTED_SHARDS | {"is_spread_out": True, "start_progress": 0.25}, 2)],
+    ids=["ACCURACY-8", "ACCURACY-50"],
+)
+def test_attackers_that_the_filter_misses_cost_little_more_than_their_absence(options, max_loss, attack):
+    expected = measure_score(attack="absent", **options)
+    assert measure_score(attack=attack, is_uncorrected=True, **options) > expected - max_loss
+
+
+def test_honest_workers_with_sorted_shards_keep_their_weight():
+    """ACCURACY-50"""
+    assert measure_score("honest_trust", round_count=150, **SORTED_SHARDS) > 0.99
+
+
+@mark_known_issue("a short run does not make up for the rounds in which a dominant shard is absent")
+def test_dominant_shard_that_reverses_its_updates_costs_at_most_two_points():
+    attacked = measure_score(attack="flip-update", is_uncorrected=True, **LARGEST_SHARDS)
+    assert attacked > measure_score(**DOMINANT_SHARD) - 2
