@@ -96,6 +96,12 @@ def test_a_minority_cannot_stretch_the_deadline():
     assert estimate_deadline(honest + [create_header(projected_seconds=1e7)] * 10) == estimate_deadline(honest)
 
 
+@pytest.mark.parametrize(("fast_seconds", "expected_seconds"), [(9.8, 9.8), (0.0, 9.6)])
+def test_deadline_follows_the_fast_workers_within_four_percent_of_the_median(fast_seconds, expected_seconds):
+    headers = [create_header(projected_seconds=seconds) for seconds in [10] * 80 + [fast_seconds] * 20]
+    assert estimate_deadline(headers) == pytest.approx(1.01 * expected_seconds + 0.1)
+
+
 def test_lost_aggregator_voids_its_contributions_until_they_are_sent_again():
     config = create_config()
     state = open_round(config)

@@ -16,6 +16,9 @@ from pullpush.storage.model_state import Slicing
 
 DEADLINE_FACTOR = 1.01
 DEADLINE_SLACK_SECONDS = 0.1
+FAST_WORKER_FRACTION = 0.1
+MIN_MEDIAN_FRACTION = 0.96
+"""The median worker loses at most 3% of its steps to the deadline: see journal/staggered-stops.md."""
 GRACE_FRACTION = 0.03
 MIN_GRACE_SECONDS = 0.25
 RESEND_SECONDS = 1.5
@@ -51,11 +54,10 @@ class SealDecision:
 def estimate_deadline(headers: list[ContributionHeader], added_steps: int = 0) -> float:
     """Returns the deadline of a round with `added_steps` more steps than that of `headers`.
 
-    It follows the median worker, so a minority cannot stretch it.
+    It follows the fast workers, so that few idle, but stays close to the median, which a minority cannot move.
     """
-    seconds = statistics.median(
-        header.projected_seconds + added_steps * header.loop_seconds / header.steps for header in headers
-    )
+    times = sorted(header.projected_seconds + added_steps * header.loop_seconds / header.steps for header in headers)
+    seconds = max(times[int(FAST_WORKER_FRACTION * len(times))], MIN_MEDIAN_FRACTION * statistics.median(times))
     return DEADLINE_FACTOR * max(seconds, 0) + DEADLINE_SLACK_SECONDS
 
 
