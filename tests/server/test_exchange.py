@@ -32,18 +32,14 @@ def create_exchange():
 
 
 def run_exchange(exchange, results, on_error=pytest.fail, delay_seconds=0):
-    """Runs one whose aggregators send `results` after `on_sent` and the delay."""
-    callbacks = []
+    """Runs one whose aggregators send `results` after the delay."""
 
     def send_plans(orders, on_result):
         assert orders == ORDERS
-        callbacks.append(on_result)
-
-    def on_sent():
         for name, result in results:
-            asyncio.get_running_loop().call_later(delay_seconds, callbacks[0], name, result)
+            asyncio.get_running_loop().call_later(delay_seconds, on_result, name, result)
 
-    asyncio.run(exchange.run(ORDERS, send_plans, on_sent, on_error))
+    asyncio.run(exchange.run(ORDERS, send_plans, on_error))
 
 
 RESULTS = [(name, ReduceResult("a")) for name in NAMES]

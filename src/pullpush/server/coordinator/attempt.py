@@ -56,14 +56,14 @@ class Attempt:
         self,
         config: Config,
         slicing: Slicing,
-        epoch: int,
+        attempt_id: str,
         parent: Record,
         placement: Placement,
         contributions: Mapping[int, Contribution],
         rule_state: Bytes | SealedAudits,
         pace: Pace,
     ) -> None:
-        self.id = create_attempt_id(epoch)
+        self.id = attempt_id
         self.round = parent.round + 1
         self.placement = placement
         self.sealed = dict(sorted(contributions.items()))

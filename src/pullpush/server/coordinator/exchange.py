@@ -64,12 +64,11 @@ class Exchange:
         self,
         orders: Orders,
         send_plans: Callable[[Orders, Callable[[str, ReduceResult], None]], None],
-        on_sent: Callable[[], None],
         on_error: Callable[[str], None],
     ) -> None:
         """Returns once every aggregator of `orders` has the aggregate, or raises UnavailableError.
 
-        Calls `on_sent` after `send_plans`, and `on_error` with an aggregator that failed.
+        Calls `on_error` with an aggregator that failed.
         """
         self._started_at = time.monotonic()
         pending = Counter(name for name, _ in orders)
@@ -91,7 +90,6 @@ class Exchange:
         else:
             timeout_seconds = EXCHANGE_SLACK_SECONDS + 3 * statistics.median(self._durations)
         send_plans(orders, add_result)
-        on_sent()
         try:
             is_done = await changed.wait_until(lambda: errors or not pending.total(), timeout_seconds)
         finally:  # Also when cancelled: the replicas' majority can answer before the last aggregator.

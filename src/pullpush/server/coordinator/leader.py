@@ -18,7 +18,7 @@ from pullpush.protocol.replica_view import ReplicaView
 from pullpush.protocol.roster import sort_revocations
 from pullpush.protocol.roster_changes import get_roster
 from pullpush.server.commit_log.interface import DeposedError
-from pullpush.server.coordinator.attempt import Attempt
+from pullpush.server.coordinator.attempt import Attempt, create_attempt_id
 from pullpush.server.coordinator.collector import Announcer, Collector
 from pullpush.server.coordinator.commit import commit_record
 from pullpush.server.coordinator.failure import store_failure
@@ -110,14 +110,19 @@ class Leader:
             pace = self._pacer.plan_round(config, run.head, headers, collector.sealed_at, collect_seconds)
 
             # Weigh: the rule decides on the sketches alone.
+            # Workers request the aggregate meanwhile, since a broadcast to many would delay the steps that follow.
+            term.attempt_id = create_attempt_id(term.epoch)
+            collector.announce_to_workers()
             placement = collector.state.placement
             rule_state = audits.seal_round(contributions) if audits else run.rule_state.content
             attempt = await asyncio.to_thread(
-                Attempt, config, run.slicing, term.epoch, run.head, placement, contributions, rule_state, pace
+                Attempt, config, run.slicing, term.attempt_id, run.head, placement, contributions, rule_state, pace
             )
             weighed_at = time.monotonic()
             if len(attempt.contributors) < config.quorum:
                 collector.state.reject_sealed(attempt.sealed.keys(), len(attempt.contributors))
+                term.attempt_id = None
+                collector.announce_to_workers()
                 continue
 
             # Prepare: the aggregators sum, and a majority of the replicas derive and store the model.

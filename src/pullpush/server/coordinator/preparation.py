@@ -35,10 +35,7 @@ async def prepare_attempt(
         collector.links.exclude_aggregator(name, EXCLUSION_SECONDS if collector.abandoned_count >= 2 else 0)
 
     async def run_exchange() -> _Prepared:
-        # Workers learn of the attempt after the aggregators, since a broadcast to many blocks the event loop.
-        await collector.exchange.run(
-            orders, collector.links.send_plans, collector.announce_to_workers, exclude_aggregator
-        )
+        await collector.exchange.run(orders, collector.links.send_plans, exclude_aggregator)
         return await asyncio.Future()
 
     async def watch_links() -> _Prepared:
@@ -60,7 +57,6 @@ async def prepare_attempt(
 
         return await term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation), state
 
-    term.attempt_id = attempt.id
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"
     try:
         return await race(run_exchange(), store_attempt(), watch_links(), watch_replica_change())
