@@ -8,7 +8,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from pullpush.algorithm.linear_algebra import multiply_arrays
+from pullpush.algorithm import threads
+from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays, multiply_sparse
+from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
 
 PROGRAM = """
 import hashlib
@@ -60,3 +62,16 @@ def test_weights_and_codes_are_the_same_without_vector_extensions(tmp_path):
 def test_product_equals_that_of_numpy(shapes):
     left, right = (np.random.default_rng(0).standard_normal(shape[::-1], np.float32).T for shape in shapes)
     np.testing.assert_allclose(multiply_arrays(left, right), left @ right, atol=1e-5)
+
+
+def test_threads_change_no_bit(monkeypatch):
+    rows = np.random.default_rng(0).standard_normal((600, 1024), np.float32)
+    sparse = rows[:9, :600] * (rows[:9, :600] > 1)
+    results = []
+    for operation_count in (1, 10**15):
+        monkeypatch.setattr(threads, "_MIN_PART_OPERATIONS", operation_count)
+        products = multiply_arrays(sparse, rows), multiply_sparse(sparse, rows)
+        results.append([compute_gram(rows), *products, compute_trimmed_mean(rows, 60)])
+    assert [array.tobytes() for array in results[0]] == [array.tobytes() for array in results[1]]
+    np.testing.assert_allclose(results[0][0], rows @ rows.T, atol=1e-3 * 1024)
+    np.testing.assert_allclose(results[0][2], sparse @ rows, atol=1e-3)

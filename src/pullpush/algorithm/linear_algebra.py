@@ -6,6 +6,7 @@ weights of a round must not, so rules use `multiply_arrays`. See journal/bugs/wr
 
 from __future__ import annotations
 
+import itertools
 import math
 from typing import Any
 
@@ -16,9 +17,11 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats, Matrix, compile_block_function, compile_kernel
+from pullpush.algorithm.threads import run_in_parts
 
 _TILE_ROW_COUNT = 16  # These rows of the product share each load of four rows of the right factor.
 _LANE_COUNT = 32
+_GRAM_BAND_SIZE = 256
 _INTEGER_NORM = 4000  # With rounding, a norm stays below 2 ** 12, and each partial sum of a product below 2 ** 24.
 
 
@@ -167,16 +170,29 @@ def round_rows(rows: Floats) -> tuple[Floats, Floats]:
 def compute_gram(rows: Floats) -> Floats:
     """Returns `rows @ rows.T`, with the error of `round_rows`."""
     integers, units = round_rows(rows)
-    gram: Floats = integers @ integers.T
-    gram *= units
-    gram *= units[:, None]
+    gram = np.empty((len(rows), len(rows)), np.float32)
+    bands = [slice(first, first + _GRAM_BAND_SIZE) for first in range(0, len(rows), _GRAM_BAND_SIZE)]
+    tiles = list(itertools.combinations_with_replacement(bands, 2))
+
+    def compute_tiles(part: slice) -> None:
+        for left, right in tiles[part]:
+            tile = integers[left] @ integers[right].T
+            tile *= units[left, None] * units[right]
+            gram[left, right], gram[right, left] = tile, tile.T
+
+    run_in_parts(compute_tiles, len(tiles), gram.size * rows.shape[1] // 2)
     return gram
 
 
 def multiply_sparse(left: Floats, right: Floats) -> Floats:
     """Returns `left @ right` of two matrices, in a time that is proportional to the nonzero values of `left`."""
     product = np.zeros((len(left), right.shape[1]), np.float32)
-    _add_sparse_product(_convert_to_matrix(left.T), _convert_to_matrix(right), product)
+    rows = _convert_to_matrix(right)
+
+    def add_rows(part: slice) -> None:
+        _add_sparse_product(_convert_to_matrix(left[part].T), rows, product[part])
+
+    run_in_parts(add_rows, len(left), 4 * int(np.count_nonzero(left)) * right.shape[1])
     return product
 
 
@@ -197,5 +213,6 @@ def multiply_arrays(left: NDArray[Any], right: NDArray[Any]) -> Any:
     if left.ndim == 1:
         return multiply_sparse(left[None], right)[0]
     product = np.zeros((len(left), right.shape[1]), np.float32)
-    _add_product(_convert_to_matrix(left), _convert_to_matrix(right), product)
+    left, right = _convert_to_matrix(left), _convert_to_matrix(right)
+    run_in_parts(lambda part: _add_product(left[part], right, product[part]), len(left), len(left) * right.size)
     return product

@@ -22,12 +22,16 @@ class Probe(Struct, frozen=True, kw_only=True):
     """Of the same sketch."""
 
 
-def create_probe(sketch: Doubles, change: Doubles, clip_ratio: float) -> Probe:
-    """Takes a clipped sketch, its difference from the expected one, and the factor by which a pass may unclip both."""
-    norm = clip_ratio * float(compute_distances(sketch))
-    unit = float(compute_distances(change)) + 1e-30
-    direction = (change / unit / (clip_ratio * unit)).astype(np.float32)
-    return Probe(direction=direction, projection=clip_ratio * float(multiply_arrays(sketch, direction)), norm=norm)
+def create_probes(sketches: Doubles, changes: Doubles, clip_ratios: Doubles) -> list[Probe]:
+    """Takes clipped sketches, their differences from the expected ones, and the factors by which a pass may unclip."""
+    norms = clip_ratios * compute_distances(sketches)
+    units = compute_distances(changes) + 1e-30
+    directions = (changes / units[:, None] / (clip_ratios * units)[:, None]).astype(np.float32)
+    projections = clip_ratios * (sketches * directions).sum(axis=1)
+    return [
+        Probe(direction=direction.copy(), projection=projection, norm=norm)
+        for direction, projection, norm in zip(directions, projections.tolist(), norms.tolist(), strict=True)
+    ]
 
 
 def measure_explained_fraction(probe: Probe, cleared_sketch: Floats | None) -> float:

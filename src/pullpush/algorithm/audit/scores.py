@@ -9,6 +9,7 @@ from pullpush.algorithm.audit.state import AuditState
 from pullpush.algorithm.kernels import Doubles, Floats, Indices
 from pullpush.algorithm.linear_algebra import compute_inner_products, multiply_arrays, round_rows
 from pullpush.algorithm.rules.coordinate_wise import compute_trimmed_mean
+from pullpush.algorithm.threads import run_in_parts
 
 FAST_RATE = 0.15
 SLOW_RATE = 0.05
@@ -65,7 +66,8 @@ def _compute_group_biases(rows: Floats, references: Indices, group_size: int) ->
     if not neighbor_count:
         return squared_norms, squared_norms
     integers, units = round_rows(rows)
-    products = integers @ integers[references].T  # exact, so it does not depend on the order in which BLAS sums
+    columns, products = integers[references].T, np.empty((len(rows), len(references)), np.float32)
+    run_in_parts(lambda part: np.matmul(integers[part], columns, products[part]), len(rows), len(rows) * columns.size)
     products *= units[references]
     products[references, np.arange(len(references))] = -np.inf
     products.sort(axis=1)

@@ -10,7 +10,7 @@ from pullpush.algorithm.audit.corrections import ExpectedCorrections, update_cor
 from pullpush.algorithm.audit.inputs import AuditInputs, Mask
 from pullpush.algorithm.audit.picks import update_pins
 from pullpush.algorithm.audit.policy import AuditPolicy
-from pullpush.algorithm.audit.probes import create_probe
+from pullpush.algorithm.audit.probes import create_probes
 from pullpush.algorithm.audit.scores import Scores, update_scores
 from pullpush.algorithm.audit.spares import update_irregularities
 from pullpush.algorithm.audit.state import AuditState, Evidence, Status, copy_table, has_recent_failure
@@ -166,13 +166,9 @@ def _create_evidence(
     is_first = inputs.is_reset & (state.aggregate_count == 0)
     biases = np.where(is_first[:, None], scores.biases, np.minimum(scores.biases, histories.last_biases[workers]))
     needs_probe = is_tensor_filtered | (biases > policy.suspect_score * (1 + standings.allowances[workers])).any(axis=1)
-    ratios = np.sqrt(scores.biases[:, -1]).tolist()
-    probes = {
-        int(workers[row]): create_probe(
-            sketches[row], scores.unit * scores.changes[row].astype(np.float64), ratios[row]
-        )
-        for row in np.flatnonzero(needs_probe & ~is_first & policy.probes_states)
-    }
+    rows = np.flatnonzero(needs_probe & ~is_first & policy.probes_states)
+    changes, ratios = scores.unit * scores.changes[rows].astype(np.float64), np.sqrt(scores.biases[rows, -1])
+    probes = dict(zip(workers[rows].tolist(), create_probes(sketches[rows], changes, ratios), strict=True))
     return Evidence(
         round_number=inputs.round_number,
         workers=workers.copy(),

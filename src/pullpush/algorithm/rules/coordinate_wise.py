@@ -9,6 +9,7 @@ import numpy as np
 
 from pullpush.algorithm.kernels import Floats, Matrix, compile_block_function, compile_kernel
 from pullpush.algorithm.rules.mean import MeanRule
+from pullpush.algorithm.threads import run_in_parts
 
 _TILE_WIDTH = 64
 
@@ -50,13 +51,13 @@ def _find_threshold(column: Floats, sign: np.float32, trim_count: int) -> tuple[
 
 
 @compile_kernel()
-def _average_columns(rows: Matrix, trim_count: int, means: Floats) -> None:
+def _average_columns(rows: Matrix, first_column: int, trim_count: int, means: Floats) -> None:
     columns = np.empty((_TILE_WIDTH, len(rows) + 16), np.float32)  # Strides of a power of two would share cache sets.
     lows, highs, totals = np.empty(_TILE_WIDTH, np.float32), np.empty(_TILE_WIDTH, np.float32), np.empty(_TILE_WIDTH)
     for first in range(0, len(means), _TILE_WIDTH):
         width = min(_TILE_WIDTH, len(means) - first)
         for i in range(len(rows)):
-            row = rows[i, first:]
+            row = rows[i, first_column + first :]
             for j in range(width):
                 columns[j, i] = row[j]
         for j in range(width):
@@ -65,7 +66,7 @@ def _average_columns(rows: Matrix, trim_count: int, means: Floats) -> None:
             lows[j], highs[j] = low, -high
             totals[j] = (below_count - trim_count) * np.float64(low) - (above_count - trim_count) * np.float64(high)
         for i in range(len(rows)):
-            row = rows[i, first:]
+            row = rows[i, first_column + first :]
             for j in range(width):
                 totals[j] += row[j] if (lows[j] <= row[j]) & (row[j] <= highs[j]) else np.float32(0)
         for j in range(width):
@@ -78,5 +79,6 @@ def compute_trimmed_mean(rows: Floats, trim_count: int) -> Floats:
     The magnitudes must be below 1e38.
     """
     means = np.empty(rows.shape[1], np.float32)
-    _average_columns(np.require(rows, np.float32, ("C", "W")), min(trim_count, (len(rows) - 1) // 2), means)
+    matrix, trim_count = np.require(rows, np.float32, ("C", "W")), min(trim_count, (len(rows) - 1) // 2)
+    run_in_parts(lambda part: _average_columns(matrix, part.start, trim_count, means[part]), len(means), 40 * rows.size)
     return means

@@ -1,0 +1,20 @@
+"""Spreads a large computation over the leader's cores. The parts must be independent, so that no bit depends on it."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+_THREAD_COUNT = 4
+_MIN_PART_OPERATIONS = 10**7
+"""Multiplications in a matrix product that take about a millisecond, or ten times as long as starting a thread."""
+
+
+def run_in_parts(function: Callable[[slice], object], index_count: int, operation_count: int) -> None:
+    """Calls `function` with slices that cover `range(index_count)`. It should release the GIL."""
+    part_count = max(min(_THREAD_COUNT, index_count, operation_count // _MIN_PART_OPERATIONS), 1)
+    bounds = (index_count * part // part_count for part in range(part_count + 1))
+    own_part, *other_parts = (slice(*pair) for pair in pairwise(bounds))
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        results = executor.map(function, other_parts)
+        function(own_part)
+        list(results)
