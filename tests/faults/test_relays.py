@@ -2,7 +2,7 @@
 
 import random
 
-from harness.faults.catalog import KINDS, RELAY_PREFIX
+from harness.faults.catalog import RELAY_PREFIX
 from harness.faults.checker import find_violations
 from harness.faults.cluster import FaultCluster
 from harness.faults.injector import inject_fault
@@ -15,8 +15,7 @@ def test_promises_hold_with_hostile_relays(tmp_path):
         controls = [cluster.processes[name].relay for name in cluster.get_names("worker")]
         cluster.wait_until(lambda: all(control.received_piece_count for control in controls), "all workers use relays")
         assert not any(control.rejected_piece_count for control in controls)
-        for name in [name for name in KINDS if name.startswith(RELAY_PREFIX)]:
-            inject_fault(cluster, generator, name)
-        inject_fault(cluster, generator, "kill aggregator at streaming")
+        for behavior in ("lying", "stalling", "leaving"):  # `benchmarks.faults --relay` has more.
+            inject_fault(cluster, generator, RELAY_PREFIX + behavior)
         assert any(control.rejected_piece_count for control in controls)
         assert find_violations(cluster.collect_evidence()) == {}

@@ -161,6 +161,21 @@ def test_port_serves_only_the_certificates_and_addresses_of_the_group(run_fleet)
     run_fleet(scenario)
 
 
+@pytest.mark.parametrize(
+    ("own_rate", "peer_rate", "is_waited_for"), [(250e6, 50e6, True), (10e6, 10e6, True), (250e6, 0.5e6, False)]
+)
+def test_timeout_spares_peers_behind_a_busy_link_but_not_a_dripping_one(own_rate, peer_rate, is_waited_for):
+    timeout, size = download.PeerTimeout(), 50_000
+    for number in range(25):
+        timeout.add_piece(size, now := number * size / own_rate)
+    timeout.restart(now)
+    margins = []
+    for number in range(1, 176):
+        margins.append(timeout.expires_at - (arrives_at := now + number * size / peer_rate))
+        timeout.add_piece(size, arrives_at)
+    assert min(margins) > 0 if is_waited_for else margins[1] < 0
+
+
 def test_groups_keep_hosts_together_and_sites_apart():
     addresses = ["x"] * 5 + ["y"] * 10 + ["z"] * 2 + ["z"] * 3
     members = [RelayMember(worker, "", address, 1) for worker, address in enumerate(addresses)]

@@ -20,9 +20,11 @@ from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS
 
 PEER_TIMEOUT_SECONDS = 0.12
 """From the end of a worker's own share until it asks the aggregators for the pieces that its peers have not sent."""
-MIN_PEER_BYTES_PER_SECOND = 40e6
-"""At this combined rate, peers postpone the timeout: the worker's own link or CPU may be the limit. Pieces earn time
-only by their size, and none can be saved up, so a peer gains little by sending slowly."""
+FAST_PEER_BYTES_PER_SECOND = 40e6
+MIN_PEER_RATE_FRACTION = 0.75
+"""Peers postpone the timeout while together they reach FAST_PEER_BYTES_PER_SECOND, or this fraction of the worker's
+rate during its own share: its link or CPU may be the limit. Pieces earn time only by their size, and none can be saved
+up, so a peer gains little by sending slowly."""
 TAG_SIZE = 8
 FRAME_HEADER = struct.Struct(f"!{TAG_SIZE}sI")
 """The attempt's tag and the piece's number. The piece follows."""
@@ -41,6 +43,29 @@ class PieceLayout:
             self.slice_ranges.append(range(first, len(self.sections)))
         self.sizes = [len(scales) + len(codes) for scales, codes in self.sections]
         self.slice_indices = [index for index, numbers in enumerate(self.slice_ranges) for _ in numbers]
+
+
+class PeerTimeout:
+    """A leaky bucket of at most PEER_TIMEOUT_SECONDS, which missing pieces refill. Times are monotonic."""
+
+    def __init__(self) -> None:
+        self.expires_at = 0.0
+        self._min_rate = FAST_PEER_BYTES_PER_SECOND
+        self._first_piece_at: float | None = None
+        self._byte_count = 0
+
+    def add_piece(self, size: int, now: float) -> None:
+        """Takes a verified piece from any source."""
+        self._first_piece_at = now if self._first_piece_at is None else self._first_piece_at
+        self._byte_count += size
+        self.expires_at = min(self.expires_at + size / self._min_rate, now + PEER_TIMEOUT_SECONDS)
+
+    def restart(self, now: float) -> None:
+        """Call it when the worker has its share of a slice."""
+        self.expires_at = now + PEER_TIMEOUT_SECONDS
+        if self._first_piece_at is not None and now > self._first_piece_at:
+            rate = self._byte_count / (now - self._first_piece_at)
+            self._min_rate = min(MIN_PEER_RATE_FRACTION * rate, FAST_PEER_BYTES_PER_SECOND)
 
 
 class RelayedDownload:
@@ -66,7 +91,7 @@ class RelayedDownload:
         self._completed = [asyncio.Event() for _ in layout.slice_ranges]
         self._fetching_slices = set(range(len(layout.slice_ranges)))
         """Those whose first request has not ended."""
-        self._timeout_at = 0.0
+        self._timeout = PeerTimeout()
 
     def cancel(self) -> None:
         """Ignores all later pieces of peers, since the next attempt reuses the outputs. Cancel `fetch_slice` too."""
@@ -80,7 +105,7 @@ class RelayedDownload:
 
         async def wait_for_peers() -> bool:
             await self.changed.wait_until(lambda: not self._fetching_slices)
-            while (seconds := self._timeout_at - time.monotonic()) > 0:
+            while (seconds := self._timeout.expires_at - time.monotonic()) > 0:
                 await asyncio.sleep(seconds)
             return False
 
@@ -92,7 +117,7 @@ class RelayedDownload:
             await self._fetch_pieces(transport, aggregator, index, selected)
         finally:
             self._fetching_slices.discard(index)
-            self._timeout_at = time.monotonic() + PEER_TIMEOUT_SECONDS
+            self._timeout.restart(time.monotonic())
             self.changed.notify()
         await race(wait_for_peers(), self._completed[index].wait())
         # Peers go on sending the first pieces, so a slow one still helps.
@@ -109,8 +134,6 @@ class RelayedDownload:
             if compute_digest(piece) != self._digests[number]:
                 return False
             self._store_piece(number, np.frombuffer(piece, np.uint8))
-            self._timeout_at += len(piece) / MIN_PEER_BYTES_PER_SECOND
-            self._timeout_at = min(self._timeout_at, time.monotonic() + PEER_TIMEOUT_SECONDS)
         return True
 
     def _store_piece(self, number: int, piece: Bytes) -> None:
@@ -119,6 +142,7 @@ class RelayedDownload:
             scales, codes = self._layout.sections[number]
             scales[:], codes[:] = piece[: len(scales)], piece[len(scales) :]
             missing.remove(number)
+            self._timeout.add_piece(len(piece), time.monotonic())
             if not missing:
                 self._completed[index].set()
 
