@@ -116,3 +116,20 @@ Final accuracy as a mean of seeds 70 to 74, now (744cd1b). Warm starts of both c
 - A backbone that is unfrozen in the middle of a round keeps its function, but is not rebased. If its inputs do not fit, it is reset from the next round on, so not at all in the last one.
 - The inputs are checked only if the first layer that trains is also the first that is registered or runs. Behind a frozen layer, a misfit is rebased.
 - A run that an earlier release started has no calibration round. The simulator has none either.
+
+## Real runs of release 0.4.0
+
+Measured on one machine with `python -m benchmarks.batch_norm`: short runs of 4 to 8 workers with Dirichlet 0.1 labels, the last two on Fashion-MNIST.
+`benchmarks/results/batch-norm.jsonl` has each run. The figures are final accuracies, and those of release 0.2.3 are in parentheses.
+
+| | `cnn` | ResNet, 11 layers | Narrow ResNet-50, 53 layers |
+|---|--:|--:|--:|
+| Cold start, mean of five seeds | 54.6 (54.5) | 78.2 (78.3) | 70.3 (69.9) |
+| Warm start at a fifth of that rate | 56.0 (55.8) | 79.6 (79.8) | 71.8 (71.9) |
+| Warm start at the same rate | 58.3 (57.9) | 78.6 (78.7) | 71.7 (71.0) |
+| Largest change in ten warm starts in a row at a rate of 1e-7, one seed | 0.00 | 0.01 | 0.00 |
+| Largest loss to one batch of a wrong scale, on two workers, one seed | 0.2 | 0.4 | 0.7 |
+| Inputs in [0, 1]: gain over `batch_norm = "local"`, mean of three seeds | 11.5 | 5.4 | 3.4 |
+| The same with IID shards | -0.1 | -0.2 | 0.6 |
+
+With two classes per worker and a plain loss, a warm start at the cold start's rate ends 2.3 points below release 0.2.3, and at a fifth of that rate 3.0 above it. Lower the rate for a warm start.

@@ -81,3 +81,15 @@ The sorted cases above train with plain cross-entropy. Here the five holders of 
 
 I expected the offset or the drift correction to be the cause, and no setting of either helped. With the plain loss, any outer momentum oscillates on these shards, and a replacement only changes the phase. Those commits are then
 worse than plain averaging's, until the learning rate decays. With the adjusted loss, the run is stable and 4.5 points above plain averaging. So the id stays open for sorted shards without `AdjustedLoss`.
+
+## The cost with release 0.4.0
+
+The table shows what it costs to replace 5 of 20 workers: the most that any of the next eight commits is below the undisturbed run, in points. It is simulated with
+`python -m benchmarks.replacement`, as the mean and the worst of 20 runs. These runs have a plain loss, under which the outer step oscillates on sorted shards. With the adjusted loss, the last row costs 0.6 points
+(four tuning seeds, release 0.4.0).
+
+| Shards and learning rate | With copies | Without |
+|---|--:|--:|
+| Dirichlet 0.1, constant | 0.7; 2.4 | 0.8; 1.4 |
+| Five classes per worker, decaying | 0.7; 2.4 | 6.8; 26.4 |
+| Five classes per worker, constant | 3.5; 11.0 | 11.9; 33.1 |
