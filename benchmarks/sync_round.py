@@ -41,16 +41,13 @@ from pullpush.launcher.topology import create_server_process, get_worker_indices
 from pullpush.storage.store import Store
 from pullpush.transport.certificate_authority import create_credentials
 
-WARMUP_ROUNDS = 3
-"""Round 1 includes start-up, and may calibrate BatchNorm. The next has no deadline yet, and then the first estimate."""
-
 
 def get_settings(options):
     algorithm = {"rule": "audited" if options.auditors or options.auditor_hosts else options.rule}
     if options.download_bits:
         algorithm["download_bits"] = options.download_bits
     run = RunSettings(
-        rounds=options.rounds + WARMUP_ROUNDS,
+        rounds=options.rounds + options.warmup_rounds,
         local_steps=options.local_steps,
         deadline_seconds=options.deadline_seconds,
     )
@@ -74,18 +71,18 @@ def run_local(options):
         pullpush.save_model(cluster.config.initial_model_path, *create_tensors(options))
         cluster.start()
         workers = WorkerProcesses(options, cluster.config, range(options.workers))
-        figures = workers.wait_for_figures(WARMUP_ROUNDS)
-        print_figures(measure_servers(cluster.config) | summarize_run(cluster.config, WARMUP_ROUNDS) | figures)
+        figures = workers.wait_for_figures(options.warmup_rounds)
+        print_figures(measure_servers(cluster.config) | summarize_run(cluster.config, options.warmup_rounds) | figures)
 
 
-def measure_site_traffic(config, network):
+def measure_site_traffic(options, config, network):
     """Returns the megabytes that leave each site per round, from the end of the warm-up to the last commit."""
     counts = []
-    for number in (WARMUP_ROUNDS, config.run.rounds):
+    for number in (options.warmup_rounds, config.run.rounds):
         while Store(config.get_data_directory("replica-0")).find_last_round() < number:
             time.sleep(0.05)  # A client would add traffic between the sites.
         counts.append(network.count_site_bytes())
-    round_count = config.run.rounds - WARMUP_ROUNDS
+    round_count = options.rounds
     return {site: round((counts[1][site] - counts[0][site]) / round_count / 1e6, 1) for site in network.hosts}
 
 
@@ -135,9 +132,9 @@ def run_capped(options):
         hosts = {index: host for host, indices in get_worker_indices(config).items() for index in indices}
         workers = WorkerProcesses(options, config, hosts, lambda index: network.enter(hosts[index]))
         with network.enter(config.servers["replica-0"].host):
-            traffic = {"megabytes_out_of_sites": measure_site_traffic(config, network)}
-            figures = workers.wait_for_figures(WARMUP_ROUNDS)
-            print_figures(measure_servers(config) | summarize_run(config, WARMUP_ROUNDS) | traffic | figures)
+            traffic = {"megabytes_out_of_sites": measure_site_traffic(options, config, network)}
+            figures = workers.wait_for_figures(options.warmup_rounds)
+            print_figures(measure_servers(config) | summarize_run(config, options.warmup_rounds) | traffic | figures)
 
 
 def parse_hosts(entries):
@@ -178,14 +175,14 @@ def save_initial_model(options):
 
 
 def run_report(options):
-    print_figures(summarize_run(load_config(options), WARMUP_ROUNDS))
+    print_figures(summarize_run(load_config(options), options.warmup_rounds))
 
 
 def run_host_workers(options):
     config = load_config(options)
     if not (indices := get_worker_indices(config).get(options.host)):
         raise SystemExit(f"{config.path} has no workers on --host {options.host}")
-    print_figures(WorkerProcesses(options, config, indices).wait_for_figures(WARMUP_ROUNDS))
+    print_figures(WorkerProcesses(options, config, indices).wait_for_figures(options.warmup_rounds))
 
 
 def run_usage(options):
@@ -227,6 +224,7 @@ def main():
     parser.add_argument("--join-after-seconds", type=float, help="every fourth worker starts this late")
     parser.add_argument("--deadline-seconds", type=float)
     parser.add_argument("--rounds", type=int, default=5, help="measured rounds")
+    parser.add_argument("--warmup-rounds", type=int, default=3, help="the deadline and the relay settle after 5")
     parser.add_argument("--rule", default="spectral")
     parser.add_argument("--download-bits", type=int)
     parser.add_argument("--seed", type=int, default=0)

@@ -69,3 +69,8 @@ In the same interval, a server among eight computes for 0.2 s, spends 0.45 s in 
 I also expected the commit to hide behind the download. It comes after it, because the replicas fetch the aggregate over the same links as 64 workers.
 
 So the workers mostly wait, and the first change is to the coordination: every worker should train until its own slot. The second is fewer bytes out of the aggregators, and the third is the 0.5 s of copies before the next step.
+
+## The second question
+
+The [relay](download-relay.md), [staggered stops](staggered-stops.md), 3-bit downloads and a shorter commit path were each measured on one machine, which has no latency and no separate links.
+What does the same fleet wait for now, does the relay pay with eight aggregators, what does a frozen leader cost, and what is gloo's round time on these machines?
