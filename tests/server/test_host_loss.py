@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from pullpush.config import ServerSpec
-from pullpush.server.coordinator.host_loss import is_host_answering, wait_for_host_loss
+from pullpush.server.coordinator.host_loss import find_lost_workers, is_host_answering, wait_for_host_loss
+from pullpush.server.coordinator.peer_watch import PeerWatch
 from pullpush.server.coordinator.placement import place_slices
 from tests.server.builders import create_config, create_slicing, list_live_aggregators
 
@@ -69,3 +71,33 @@ def test_new_leader_moves_only_the_slices_of_a_lost_aggregator():
     for site, names in previous.sites.items():
         assert {old for old, new in zip(names, placement.sites[site], strict=True) if old != new} <= {"aggregator-0"}
     assert "aggregator-0" not in placement.sites["a"]
+
+
+def test_standby_finds_the_lost_hosts_of_the_leaders_site(listener, server):
+    async def call(*arguments):
+        await asyncio.Future()
+
+    async def watch_peers():
+        watch = PeerWatch(SimpleNamespace(config=config, call=call), "own")
+        task = asyncio.create_task(watch.run())
+        assert await watch.changed.wait_until(lambda: watch.lost_hosts, 30)
+        task.cancel()
+        return watch.lost_hosts
+
+    specs = [
+        replace(server, name="own", role="coordinator", host="127.0.0.3", site="b"),
+        replace(server, name="leader", role="coordinator", site="a"),
+        replace(server, name="silent", role="aggregator", host="localhost", site="a"),
+        replace(server, name="refusing", role="aggregator", host="127.0.0.2", site="a"),
+    ]
+    config = SimpleNamespace(servers={spec.name: spec for spec in specs}, document=SimpleNamespace(workers=()))
+    config.get_servers = lambda role: [spec for spec in specs if spec.role == role]
+    with drop_connection_attempts(listener):
+        assert asyncio.run(watch_peers()) == {"leader": {"127.0.0.1", "localhost"}}
+
+
+@pytest.mark.parametrize(("lost_hosts", "expected"), [({"a1", "a2"}, {0, 2}), ({"a1"}, set()), ({"b1"}, set())])
+def test_workers_are_lost_only_with_all_of_several_server_hosts_of_their_site(lost_hosts, expected):
+    specs = [SimpleNamespace(host=host, site=host[0]) for host in ("a1", "a2", "b1")]
+    config = SimpleNamespace(get_servers=lambda role: specs, worker_sites=["a", "b", "a"])
+    assert find_lost_workers(config, lost_hosts) == expected

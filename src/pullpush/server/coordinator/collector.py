@@ -15,6 +15,7 @@ from pullpush.server.coordinator.aggregator_links import AggregatorLinks
 from pullpush.server.coordinator.audits.keeper import AuditKeeper
 from pullpush.server.coordinator.exchange import Exchange
 from pullpush.server.coordinator.fleet import Fleet
+from pullpush.server.coordinator.host_loss import find_lost_workers
 from pullpush.server.coordinator.placement import place_slices
 from pullpush.server.coordinator.reachability import Exclusions, Reachability
 from pullpush.server.coordinator.round_state import Contribution, RoundState
@@ -82,6 +83,8 @@ class Collector:
         """Places the first round's slices, once the aggregators have had time to answer."""
         await self.changed.wait_until(self.links.is_complete, LINK_TIMEOUT_SECONDS)
         self._is_placing = True
+        # Their connections stay open for seconds, and would hold this round until its deadline.
+        self.fleet.missing |= find_lost_workers(self._term.config, self.links.lost_hosts)
         self.update_placement()
 
     async def wait_for_seal(self) -> dict[int, Contribution]:

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from pullpush.concurrency import race
-from pullpush.config import ServerSpec
+from pullpush.config import Config, ServerSpec
 from pullpush.transport.resolver import HostResolver
 
 ATTEMPT_COUNT = 5
@@ -48,3 +48,11 @@ async def wait_for_host_loss(server: ServerSpec, own_host: str, get_due_at: Call
             if not await is_host_answering(server) and get_due_at() == due_at:
                 return
             await asyncio.sleep(ATTEMPT_INTERVAL_SECONDS)
+
+
+def find_lost_workers(config: Config, lost_hosts: Set[str]) -> set[int]:
+    """Returns the workers of each site whose aggregators are all on `lost_hosts`, and on more than one."""
+    aggregators = config.get_servers("aggregator")
+    site_hosts = {spec.site: {other.host for other in aggregators if other.site == spec.site} for spec in aggregators}
+    lost_sites = {site for site, hosts in site_hosts.items() if len(hosts) > 1 and hosts <= lost_hosts}
+    return {worker for worker, site in enumerate(config.worker_sites) if site in lost_sites}

@@ -3,11 +3,11 @@
 import asyncio
 from collections import Counter
 
-from pullpush.concurrency import TRANSIENT_ERRORS, maintain_tasks, race
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal, gather_all, maintain_tasks, race
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.commit_log.interface import compute_lease_seconds
-from pullpush.server.coordinator.host_loss import wait_for_host_loss
+from pullpush.server.coordinator.host_loss import is_host_answering, wait_for_host_loss
 from pullpush.transport.client import Transport
 
 PROBE_SECONDS = 0.1
@@ -25,8 +25,9 @@ class PeerWatch:
         self._transport = transport
         self._name = name
         self.suspects: set[str] = set()
-        self.lost_hosts: dict[str, str] = {}
-        """By suspect: its host, if that has not answered either."""
+        self.lost_hosts: dict[str, set[str]] = {}
+        """By suspect whose host has not answered either: that host, and the silent aggregator hosts of its site."""
+        self.changed = Signal()
         self._peer_suspects: dict[str, set[str]] = {}
 
     async def run(self) -> None:
@@ -59,8 +60,14 @@ class PeerWatch:
         await asyncio.sleep(_REPLY_DUE_SECONDS)
         servers = self._transport.config.servers
         if servers.keys() >= {name, self._name}:
-            await wait_for_host_loss(servers[name], servers[self._name].host, lambda: 0)
-            self.lost_hosts[name] = servers[name].host
+            peer, own_host = servers[name], servers[self._name].host
+            aggregators = self._transport.config.get_servers("aggregator")
+            neighbors = {spec.host: spec for spec in aggregators if spec.site == peer.site and spec.host != own_host}
+            neighbors.pop(peer.host, None)
+            checks = (is_host_answering(spec) for spec in neighbors.values())
+            _, *answers = await gather_all([wait_for_host_loss(peer, own_host, lambda: 0), *checks])
+            silent_hosts = (host for host, is_answering in zip(neighbors, answers, strict=True) if not is_answering)
+            self.lost_hosts[name] = {peer.host, *silent_hosts}
         raise UnavailableError(f"the host of {name} does not answer")
 
     async def _probe_peer(self, name: str) -> None:
@@ -75,4 +82,5 @@ class PeerWatch:
             except (TimeoutError, *TRANSIENT_ERRORS):
                 self._peer_suspects.pop(name, None)
                 self.suspects.add(name)
+            self.changed.notify()
             await asyncio.sleep(PROBE_SECONDS)

@@ -56,7 +56,7 @@ class ServerWatch:
         self._is_survey_due = asyncio.Event()
         self._change_lock = asyncio.Lock()
         self._stalled_round: int | None = None
-        collector.links.lost_hosts = set(eligibility.watch.lost_hosts.values())
+        collector.links.lost_hosts = set().union(*eligibility.watch.lost_hosts.values())
         self._apply_findings()
 
     async def run(self) -> None:

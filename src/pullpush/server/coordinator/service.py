@@ -121,11 +121,13 @@ class Coordinator(Service):
 
     async def _run_campaigns(self) -> None:
         await self._eligibility.instance_check.is_probed.wait()
+        watch = self._eligibility.watch
         while True:
+            lost = watch.get_lost()
             try:
                 self._eligibility.check_eligibility(is_elected=False)
                 self._log.newest_id = self._replica_view.log_id
-                epoch = await self._log.acquire_leadership(self.name, self._eligibility.watch.get_lost())
+                epoch = await self._log.acquire_leadership(self.name, lost := watch.get_lost())
                 self._problem = "standby"
                 if epoch is not None:
                     _logger.info("leading in epoch %d", epoch)
@@ -141,7 +143,7 @@ class Coordinator(Service):
             if self._leader:
                 self._leader = None
                 self._subscriptions.send_announcement()
-            await asyncio.sleep(CAMPAIGN_SECONDS)
+            await watch.changed.wait_until(lambda: watch.get_lost() - lost, CAMPAIGN_SECONDS)  # noqa: B023
 
     async def _renew_lease(self, epoch: int) -> None:
         renewed_at = time.monotonic()
@@ -177,6 +179,8 @@ class Coordinator(Service):
 
     async def _run_term(self, epoch: int) -> None:
         self._replicas = ReplicaGroup(self.transport)  # No two terms may share a ballot.
+        for aggregator in self.config.get_servers("aggregator"):  # The links then need no handshakes.
+            start_task(self.transport.exchange_servers(aggregator.name))
         run, membership, view = await self._recover_run(epoch)
         self._failure = None
         self._eligibility.config_error = None
