@@ -1,0 +1,51 @@
+# The rule's state as a delta
+
+## Problem
+
+The replicas store the rule's state with each round, so that a new leader commits the same bytes ([WRONG-21](bugs/wrong-21-older-filter-state.md)). At 161 tensors it has 35 KB for each worker, and 57 KB in an audited run.
+With 1,000 workers it made 71 MB leave the leader's site per round, and it took most of the 0.4 s from the seal to the stored round. At 4,096 audited workers it was close to the limit of a message, 256 MiB.
+
+## Options
+
+Sizes are computed, for each worker and remote replica under the default rule.
+
+| Option | KB | Verdict |
+|---|--:|---|
+| Store it after the commit | 35 | A leader that dies in between leaves a round without its state. The traffic stays. |
+| Store the round's sketches before the commit, and the state every fourth round | 22 | A successor would run the rule up to four times, with the same verdicts of audits and the same release. |
+| The replicas run the rule on the sketches | 13 | It is exact. But replicas would need the audits' secret and every verdict in order, and a failover would wait for their rule. |
+| Keep the sums in 16 bits | 18 | Every round rounds the whole sum, and not its change. |
+| Send the change of the sums at 4 bits, and continue from the rounded sums | 5.6 | Built first; see below. |
+| **The same at 8 bits** | 10.0 | Chosen. |
+| 4 bits, with the rounding error carried to the next round | 5.6 | That error is state too, so a failover would change the bytes. |
+
+The leader rounds its own state, so a replica reproduces it exactly by adding the change, and knows nothing about the rule. A round's own tests use exact values; only what later rounds remember is rounded, by 0.54% of one round's step.
+Counters, trust, standings and the expected drift corrections are sent as they are. An audited run therefore still sends about 36 KB for each worker.
+
+A group of 32 values is coded from zero if that is smaller than its change. Otherwise a spare would inherit the rounding error of its predecessor's cleared sums.
+
+## The wrong guess: 4 bits
+
+The error is then a tenth of a step, and it seemed negligible beside the steps' own noise. But it adds up as a random walk over the sum's memory, to 0.095 x sqrt(125) = 1.1 steps in the long sum, while drift correction keeps an honest worker's
+true sum within a few steps. Simulated with 64 workers, 300 rounds of 100 steps, and seeds 0 to 2:
+
+| Attack | Accuracy, exact | At 4 bits | Attackers' mean trust, exact | At 4 bits |
+|---|--:|--:|--:|--:|
+| None | 88.23, 87.86, 87.44 | 88.06, 87.90, 87.13 | | |
+| `scaled-split-shift` 0.16 | 84.10, 84.86, 84.20 | 84.42, 85.55, 83.40 | 0.59, 0.53, 0.57 | 0.58, 0.51, 0.59 |
+| `shift-small-tensor` 0.05 | 87.87, 87.27, 87.07 | 87.58, 87.33, 86.64 | 0.32, 0.37, 0.34 | 0.28, 0.30, 0.50 |
+| `steady-shift` 0.6 | 87.61, 87.67, 86.12 | 87.47, 87.46, 86.76 | 0.09, 0.08, 0.08 | 0.09, 0.07, 0.08 |
+
+The mean difference is -0.06 points, which these runs cannot tell from zero. They cannot exclude a loss of 0.15 either, and the simulator's published figures use exact sums. At 8 bits the walk is 0.06 steps. That costs 9 MB a round at 1,000 workers.
+
+## On the replica
+
+`/prepare` writes only the delta. After the commit, a background task merges it with the previous state and removes both. The next `/prepare` waits for that, so a replica never holds a chain of deltas.
+A replica without the previous state refuses the delta before it fetches the aggregate, and gets the whole state until it has prepared a round. A refusal that was forgotten with the attempt would keep a slow replica off the fast path for good.
+
+The leader needs 22 ms at 1,000 workers to round and encode, and a replica 13 ms to merge (one loaded core). The leader does that after it has sent the aggregators' plans.
+
+## The sketches
+
+Each slice's receipt has a sketch of 1,024 values, and 32 values for each of its tensors. They now have 16 bits with a scale for each row, so ResNet-50 in eight slices takes 29 KB for each worker in place of 54 (computed).
+8 bits would not do for the tensors' sketches, since audits follow each drift correction through them for 200 rounds. Adding a site's slices before they leave it would save 14 KB more, but needs a further hop and a rule for lost slices.
