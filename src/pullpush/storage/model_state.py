@@ -160,7 +160,8 @@ class ModelState:
     def load_tensors(self, tensors: Mapping[str, Array]) -> None:
         """Sets the state to that of round 0 of a run that starts from `tensors`."""
         for array in self.optimizer_state.values():
-            array[:] = 0
+            if array.any():  # A new state's pages take no memory until they are written.
+                array[:] = 0
         for value in self.channel_values.values():
             value[:] = 0
         for name, view in self.views.items():
@@ -192,47 +193,32 @@ class ModelState:
         payload: Bytes,
         coefficients: OuterCoefficients,
         *,
-        parent: "ModelState | None" = None,
         observe: Callable[[Floats, Floats, slice], None] | None = None,
-        segments: slice = slice(None),
     ) -> None:
-        """Applies one slice of a round's aggregate, from `parent` or in place. `segments` selects parameters.
+        """Applies one slice of a round's aggregate in place.
 
         For each segment of parameters, `observe` gets the decoded aggregate, the parent's values and their blocks.
-        Unless the state changes in place, the slices of the parameters must come first.
         """
-        parent = parent or self
         if coefficients.rebased_layers is not None:
-            if parent is not self:
-                for view, source in zip(
-                    self.get_snapshot_part(1, index), parent.get_snapshot_part(1, index), strict=True
-                ):
-                    view[:] = source
             if self.slicing.channel_names.get(index) == "buffers":
                 self._rebase_layers(payload, coefficients.rebased_layers)
             return
         if name := self.slicing.channel_names.get(index):
-            self.slicing.channels[name].apply_aggregate(payload, parent.channel_values[name], self.channel_values[name])
+            self.slicing.channels[name].apply_aggregate(payload, self.channel_values[name], self.channel_values[name])
             return
         first_block = self.slicing.block_ranges[index].start
         value_count = self.slicing.get_value_count(index)
         encoded = Encoded(payload, value_count, self.slicing.manifest.download_bits)
         decoded = create_aligned_zeros(min(value_count, SEGMENT_BLOCKS * BLOCK_SIZE))
-        for segment in list_segments(value_count)[segments]:
+        for segment in list_segments(value_count):
             blocks = slice(first_block + segment.start, first_block + segment.stop)
             values = get_value_range(blocks)
             update = decoded[: values.stop - values.start]
             encoded.decode_blocks(segment.start, update)
+            model, state = self.parameters[values], self._get_optimizer_views(values)
             if observe:
-                observe(update, parent.parameters[values], blocks)
-            self.slicing.outer_optimizer.apply_step(
-                update,
-                coefficients,
-                parent.parameters[values],
-                parent._get_optimizer_views(values),
-                self.parameters[values],
-                self._get_optimizer_views(values),
-            )
+                observe(update, model, blocks)
+            self.slicing.outer_optimizer.apply_step(update, coefficients, model, state, model, state)
 
     def apply_aggregate(self, payloads: Sequence[Bytes], coefficients: OuterCoefficients) -> None:
         """Applies every slice of a round's aggregate in place."""
