@@ -17,6 +17,7 @@
 Each answer is a stored fact or an exact comparison, and none has a threshold.
 
 - **Equal digests.** A mismatch reports the hash of what the replay computed. The ledger stores the first, and the second must equal it. The hash leaves out the offset, since only the second task may know that the worker missed the next round.
+  An auditor used to repeat each mismatch before it reported it. That is now redundant, so an attacker loses its weight after one replay instead of two, and a conviction takes two instead of four.
 - **A witness.** An auditor gets a second replay only after it has matched another worker, in the accused round or a later one, since the accusation. A script that no longer replays gives no such match.
   This costs a conviction one more audit. The worker has had no weight since the first mismatch, so only its spare comes later.
 - **A match is a proof.** No fault produces a worker's hashes by accident, so a match by a second auditor proves the first one faulty. That holds only if both replays began with the same round: a continued process can differ from a fresh one,

@@ -14,7 +14,7 @@ A reader who had not written the audits went through every field that a worker s
 | To answer a request with silence | It kept its weight for two timeouts and an audit: 230 s, or 18 rounds, for ResNet-50 (computed) | Mock | It has no weight from the first timeout, if the auditor has received a later audit's state meanwhile. |
 | A state that refers to one array many times | Each reference was a copy: 1 MB of JSON and an array of 100 MB ask for 2 TB (computed) | Real replay: 1,000 references loaded | Each array is decoded once, and the JSON is limited to 32 MiB. |
 | A state that makes the replay endless | Four timeouts of an auditor's slot for each life: 50 rounds at 13 s (computed) | Real replay | A timeout is not repeated within one audit, which halves that. |
-| A state that makes two replays differ | The audit was `lost`, which never counts. No such state was found. | Reading | It is a missing state. |
+| A state that makes two replays differ | The audit was `lost`, which never counts. No such state was found. | Reading | Two different digests count as a missing state. |
 
 Nothing from a worker is executed. A state is a safetensors file with a limit on its size, its JSON selects only among containers and dtypes, and it is opened only by a replay process with a timeout. Only the audited host can send it.
 

@@ -271,9 +271,9 @@ def test_failure_of_the_auditors_script_is_lost(recorded):
     assert report.outcome == "lost" and "/no/shard-2" in report.detail
 
 
-def test_replays_that_disagree_are_a_missing_state(recorded):
-    report = recorded.audit(script=lambda index: train("sgd", {"shift": os.getpid() * 1e-6}, index))
-    assert report.outcome == "missing_state" and "not deterministic" in report.detail
+def test_replays_that_disagree_have_different_digests(recorded):
+    reports = [recorded.audit(script=partial(train, "sgd", {"shift": shift})) for shift in (0.01, 0.02)]
+    assert {report.outcome for report in reports} == {"mismatch"} and reports[0].digest != reports[1].digest
 
 
 def test_unreadable_model_is_lost(recorded):

@@ -130,29 +130,21 @@ class Replayer:
     ) -> ReplayResult:
         """Raises UnavailableError if the worker cannot have caused the failure.
 
-        A mismatch must come out the same twice. A failure must not happen without the worker's input. A crash must
-        happen twice, but a timeout only once, since a worker could otherwise occupy the slot for twice as long.
+        A failure must not happen without the worker's input. A crash must happen twice, but a timeout only once, since
+        a worker could otherwise occupy the slot for twice as long. The leader has each mismatch replayed again.
         """
-        results: list[ReplayResult] = []
-        errors: list[ReplayError] = []
-        while len(errors) < 2 and not (errors and isinstance(errors[0], ReplayTimeoutError)):
+        for _ in range(2):
             try:
-                result = await self._run_job(audit, inputs, job, process)
+                return await self._run_job(audit, inputs, job, process)
             except ReplayError as error:
-                errors.append(error)
-            else:
-                if result.outcome != "mismatch" or result in results:
-                    return result
-                if results:  # As `lost`, a state that caused this would escape every audit.
-                    detail = f"two replays disagree, so the script is not deterministic: {result.detail}"
-                    return ReplayResult(outcome="missing_state", detail=detail)
-                results.append(result)
-            process = None
+                failure, process = error, None
+            if isinstance(failure, ReplayTimeoutError):
+                break
         try:
             await self._run_job(audit, inputs, replace(job, rounds=job.rounds[:1], kind="control"), None)
         except ReplayError as error:
             raise UnavailableError(f"without the worker's state too, {error}") from None
-        return ReplayResult(outcome="missing_state", detail=f"with the worker's state, {errors[-1]}")
+        return ReplayResult(outcome="missing_state", detail=f"with the worker's state, {failure}")
 
     async def _run_job(
         self, audit: Audit, inputs: ReplayInputs, job: ReplayJob, process: ReplayProcess | None
