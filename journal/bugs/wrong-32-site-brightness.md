@@ -136,3 +136,22 @@ and all but one a mean of 3 to 7. The probable cause is that the mean is too sma
 
 No threshold was moved, since each earlier move traded these runs against those with one class per worker, which now gain up to 52 points. Standardized inputs avoid the fault. The cure would be to remove the fleet's input mean from the first layer's gradient, which needs that mean on every worker.
 Seed 5 is the expected failure in benchmarks/tests/test_uncentered_inputs.py.
+
+## The cure, tried outside the product (still open)
+
+Each variant changed only the first layer's step in that benchmark's loop. The table has the final accuracy in %, and in parentheses the lowest commit from the fifth on. Each was measured once, on one machine, on seeds that were chosen for failing or for having one class per worker.
+
+| Variant | Seed 5, Dirichlet | 39, two classes | 22, one class | 33, one class |
+|---|--:|--:|--:|--:|
+| `batch_norm = "local"` | 77 | 57.5 (50.6) | | |
+| The default | 66.6 (21.2) | 52.8 (13.0) | 54.7 (50.0) | 30.6 (25.4) |
+| With `input_shape`, whose noise has no mean | 68.2 (21.1) | 56.8 (22.7) | | |
+| The worker's own input mean projected out of the gradient | 77.7 (71.4) | 62.0 (58.8) | 58.5 (57.0) | 53.9 (30.5) |
+| The fleet's mean projected out of Adam's update | 78.0 (71.2) | 61.9 (59.0) | | |
+| The fleet's mean projected out of the gradient | 78.3 (71.5) | 68.3 (59.1) | 91.9 (58.1) | 76.8 (31.0) |
+| The script subtracts the fleet's mean from its inputs | 79.4 (71.7) | 75.9 (60.8) | | |
+
+That confirms the cause: it is the conditioning of the first layer along the inputs' mean, and the export is the model that was trained. So this is a limit of accuracy, and no wrong result.
+
+No projection became the default. It stops all learning along the mean, which these tasks do not need, but a task whose label depends on brightness does. Applying it only to some inputs would need one more threshold, and subtracting the mean in the script is better than each variant.
+The form that loses no direction is `gradient -= outer(bias_gradient, fleet_mean)`. It needs the fleet's mean of the first layer's inputs as committed state, and was not tried.
