@@ -44,7 +44,7 @@ class FaultCluster(ClusterProcesses):
     """Follows the history that the workers and readers record."""
 
     def __init__(self, directory, *, has_retention=False, **options):
-        super().__init__(directory, **options)
+        super().__init__(directory, **({"snapshot_interval": 2} if has_retention else {}) | options)
         if has_retention:
             self.create_process("retainer-0", SITES[-1])
         self.events = []

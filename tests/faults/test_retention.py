@@ -20,7 +20,7 @@ def wait_for_deletion(cluster, round_number):
 
 
 def test_replicas_and_workers_return_after_their_rounds_were_deleted(tmp_path):
-    with FaultCluster(tmp_path, has_retention=True, snapshot_interval=2) as cluster:
+    with FaultCluster(tmp_path, has_retention=True) as cluster:
         cluster.start_all()
         cluster.back_up_disks("replica-0")
         cluster.pause("worker-0")
