@@ -80,7 +80,7 @@ def test_kernels_match_pytorch(tmp_path, monkeypatch, name, second_moment, is_fl
         optimizer.step()
         average_second_moments(optimizer, select_averaged_parameters(expected, second_moment), step_index)
         if is_fleet and step_index + 1 in (1, statistics.window, 5):
-            averages = gather_rows([[normalizer.mean, normalizer.variance] for normalizer in layers.normalizers])
+            averages = gather_rows([normalizer.eager_averages for normalizer in layers.normalizers])
             statistics.record(step_index + 1, averages, step_index + 1)
             layers.load_coefficients(statistics.compute_coefficients(), statistics.averaging_rate)
 

@@ -94,6 +94,13 @@ def unfreeze_after_another_branch(blocks, inputs):
     backpropagate(blocks[1](inputs))
 
 
+def penalize_gradients(blocks, inputs):
+    loss = blocks[2](blocks[0](inputs)).square().mean()
+    gradients = torch.autograd.grad(loss, [inputs, *blocks.parameters()], create_graph=True, allow_unused=True)
+    assert [gradient is None for gradient in gradients] == [False] * 5 + [True] * 4 + [False] * 4
+    sum(gradient.square().sum() for gradient in gradients if gradient is not None).backward()
+
+
 def compute_gradients(function, image_size):
     blocks = create_blocks()
     inputs = 1 + 0.5 * torch.randn(8, 3, image_size, image_size)
@@ -110,16 +117,14 @@ def compute_gradients(function, image_size):
     [
         *(skip_block, use_separate_branches, differentiate_inputs_first, call_twice, backpropagate_twice),
         *(perturb_data_between_passes, change_gain_within_pass, checkpoint_first_block, checkpoint_each_block),
-        *(freeze_gain, unfreeze_after_another_branch),
+        *(freeze_gain, unfreeze_after_another_branch, penalize_gradients),
     ],
 )
 def test_gradients_equal_those_of_plain_autograd(monkeypatch, function, image_size):
     gradients = compute_gradients(function, image_size)
 
     def call_plainly(*arguments):
-        monkeypatch.setattr(
-            normalizer._Normalization, "apply", lambda *values: values[4][0]._normalize_plainly(*values[:3])
-        )
+        monkeypatch.setattr(normalizer, "_is_transforming", lambda: True)
         function(*arguments)
 
     torch.testing.assert_close(gradients, compute_gradients(call_plainly, image_size), rtol=1e-3, atol=1e-6)
@@ -144,6 +149,36 @@ def test_step_that_writes_through_data_reaches_a_layer_that_was_not_called_befor
         blocks[1][1].weight.data.add_(1)
         control.record_step()
         torch.testing.assert_close(blocks[1](inputs), blocks[1](inputs))
+
+
+@pytest.mark.parametrize("is_global", [False, True])
+def test_hook_of_a_layer_is_called_and_changes_no_output(is_global):
+    blocks, inputs = create_blocks(1), torch.randn(8, 3, 4, 4)
+    layer, calls = blocks[0][1], []
+    with contextlib.closing(FleetBatchNorm(blocks, 10)) as batch_norm:
+        calibrate_on_batch(batch_norm, lambda: blocks(inputs))
+        batch_count, expected = int(layer.num_batches_tracked), layer(inputs)
+        register = nn.modules.module.register_module_forward_hook if is_global else layer.register_forward_hook
+        with register(lambda module, *_: calls.append(module)):
+            assert torch.equal(layer(inputs), expected)
+        with pytest.raises(ValueError, match="expected 4D input"):
+            layer(inputs[0])
+    assert calls == [layer] and layer.num_batches_tracked == batch_count + 2
+
+
+def test_calls_in_the_plain_form_and_eager_ones_enter_one_average(monkeypatch):
+    def measure_moments(forms):
+        blocks, inputs = create_blocks(), torch.randn(8, 3, 4, 4)
+        with contextlib.closing(FleetBatchNorm(blocks, 10)) as batch_norm:
+            batch_norm.begin_round(create_round(2, 10), 0.1)
+            for index, is_plain in enumerate(forms):
+                monkeypatch.setattr(normalizer, "_is_transforming", lambda is_plain=is_plain: is_plain)
+                blocks(inputs + index)
+            batch_norm.layers.finish_batch(True)
+            return batch_norm.layers.averages.read_moments(accepts_outliers=True)
+
+    for forms in (True, False, False), (True, True, True):
+        torch.testing.assert_close(measure_moments(forms), measure_moments([False] * 3), rtol=1e-5, atol=1e-6)
 
 
 def count_operators(function):

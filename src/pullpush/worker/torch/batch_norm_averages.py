@@ -1,5 +1,6 @@
 """Averages the batches' BatchNorm statistics without their outliers: see journal/batch-norm-outliers.md."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -26,6 +27,8 @@ class BatchAverages:
         self._normalizers = normalizers
         template = torch.cat([normalizer.mean.to(normalizers[0].mean.device) for normalizer in normalizers])
         self._layer_indices = torch.tensor(channels.layer_indices, device=template.device)
+        self._group_size = math.gcd(*channels.counts)
+        """No such group of adjacent channels spans two layers, so a sum by layer can begin with a dense one."""
         self._channel_counts = template.new_tensor(channels.counts)
         self._epsilons = template.new_tensor([part.epsilon for part in normalizers])[self._layer_indices]
         self.recent_moments = template.new_full((RECENT_BATCH_COUNT, 2, len(template)), torch.nan)
@@ -36,22 +39,19 @@ class BatchAverages:
         """By layer: False only if `sums` has no call of it. Reading it waits for no device."""
         self._count_versions = [part.batch_count._version for part in normalizers]
         self._has_one_device = all(part.mean.device == template.device for part in normalizers)
+        self._eager = template.new_zeros(3, len(template))
+        """The `eager_averages` of all layers if they have one device, and the last batch's eager calls."""
+        self._eager_counts = [0] * len(normalizers)
+        if self._has_one_device:
+            for normalizer, (mean, variance) in zip(
+                normalizers, self._eager[:2].split(channels.counts, 1), strict=True
+            ):
+                normalizer.eager_averages = mean, variance
 
     def add_batch(self, is_decaying: bool = True, ranks: Ranks | None = None) -> None:
         """Takes what the normalizers have seen since the last call. Unless `is_decaying`, batches weigh the same."""
-        tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in self._normalizers]
-        counts = tensors[-len(self._normalizers) :]
-        eager_counts = [part.eager_batch_count for part in self._normalizers]
-        # A compiled call runs no Python, but raises the version of the count that it changes.
-        self.may_have_call |= np.array(eager_counts) + [count._version for count in counts] > self._count_versions
-        torch._foreach_add_(counts, eager_counts)
-        is_local = self._has_one_device
-        pending = torch.cat(tensors if is_local else [tensor.to(self.sums.device) for tensor in tensors]).view(3, -1)
-        torch._foreach_zero_(tensors)
-        self._count_versions = [count._version for count in counts]
-        for normalizer in self._normalizers:
-            normalizer.eager_batch_count = 0
         decay = 1 - self._normalizers[0].averaging_rate
+        pending = self._take_pending(decay)
         if ranks and ranks.count > 1:
             pending = _pool_ranks(ranks.gather_tensors(pending.flatten()).view(ranks.count, 3, -1), decay)
         weights = 1 - decay ** pending[2]
@@ -82,6 +82,7 @@ class BatchAverages:
     def reset(self) -> None:
         """Discards the batches so far, except as the reference for outliers."""
         self.sums.zero_()
+        self._eager[:2].zero_()
         for normalizer in self._normalizers:
             normalizer.reset_averages()
         self.may_have_call[:] = False
@@ -93,6 +94,31 @@ class BatchAverages:
         self.sums.copy_(sums)
         self.may_have_call[:] = True
 
+    def _take_pending(self, decay: float) -> Tensor:
+        """Returns each channel's moving averages and its number of calls, and resets them."""
+        normalizers = self._normalizers
+        eager_counts = [part.eager_batch_count for part in normalizers]
+        if eager_counts != self._eager_counts:
+            self._eager_counts = eager_counts
+            self._eager[2] = torch.tensor(eager_counts).to(self._eager, non_blocking=True)[self._layer_indices]
+        pending = self._eager.clone()
+        self._eager[:2].zero_()
+        # A compiled call runs no Python, but raises the version of the count that it changes.
+        versions = [part.batch_count._version for part in normalizers]
+        self.may_have_call |= np.add(eager_counts, versions) > self._count_versions
+        if versions != self._count_versions or not self._has_one_device or any(p.is_captured for p in normalizers):
+            tensors = [getattr(part, name) for name in ("mean", "variance", "batch_count") for part in normalizers]
+            is_local = self._has_one_device
+            plain = torch.cat(tensors if is_local else [tensor.to(pending.device) for tensor in tensors]).view(3, -1)
+            if is_local:  # as if the eager calls had come last
+                plain[:2] *= decay ** pending[2]
+            pending += plain
+            torch._foreach_zero_(tensors)
+            self._count_versions = [part.batch_count._version for part in normalizers]
+        for normalizer in normalizers:
+            normalizer.eager_batch_count = 0
+        return pending
+
     def _judge_batch(self, moments: Tensor) -> tuple[Tensor, Tensor]:
         """Returns the channels of the layers whose moments are finite, and of those in which they are no outlier."""
         means, variances = self.recent_moments.unbind(1)
@@ -100,7 +126,9 @@ class BatchAverages:
         # Single channels are not judged, since a rare feature or a nearly dead channel is an outlier whenever it fires.
         bounds = ratios <= MAX_DEVIATION_FACTOR**2, ratios >= MAX_DEVIATION_FACTOR**-2
         flags = torch.cat([moments.sum(0, keepdim=True).isfinite(), *bounds]).to(ratios.dtype)
-        counts = flags.new_zeros(len(flags), len(self._channel_counts)).index_add_(1, self._layer_indices, flags)
+        counts = flags.new_zeros(len(flags), len(self._channel_counts))
+        group_counts = flags.view(len(flags), -1, self._group_size).sum(2)
+        counts.index_add_(1, self._layer_indices[:: self._group_size], group_counts)
         is_valid = counts[0] == self._channel_counts
         is_agreeing = (2 * counts[1:] >= self._channel_counts).view(2, RECENT_BATCH_COUNT, -1).all(0)
         is_typical = is_valid & (is_agreeing.sum(0) >= MIN_AGREEING_COUNT)

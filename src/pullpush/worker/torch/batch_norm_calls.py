@@ -8,6 +8,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.nn.modules import module as modules
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from pullpush.errors import ConfigError
@@ -28,6 +29,13 @@ _MODE_ARGUMENT = 5
 _EXPORTED_OPERATORS = torch.ops.aten.batch_norm.default, torch.ops.aten._native_batch_norm_legit_functional.default
 _CALL_PATTERN = "graph({1}):\n  %output = {0}::batch_norm({1})\n  return (%output)"
 _CALL_ARGUMENTS = "%input, %weight, %bias, %mean, %variance, %training, %momentum, %eps, %cudnn"
+
+_GLOBAL_HOOKS = (
+    modules._global_forward_pre_hooks,
+    modules._global_forward_hooks,
+    modules._global_backward_pre_hooks,
+    modules._global_backward_hooks,
+)
 
 _operator_lock = threading.Lock()
 _script_handlers: dict[Tensor, Handler] = {}
@@ -131,6 +139,20 @@ class _RunningMean(Tensor):
             return function(*arguments, **keywords)
 
 
+def _call_layer(layer: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Does what torch's own `forward` would, if nothing else takes part. That saves a third of a layer's host time."""
+    if torch.compiler.is_compiling() or len(arguments) != 1 or keywords or type(arguments[0]) is not Tensor:
+        return layer._call_impl(*arguments, **keywords)
+    has_hooks = layer._forward_pre_hooks or layer._forward_hooks or layer._backward_pre_hooks or layer._backward_hooks
+    is_intercepted = has_hooks or any(_GLOBAL_HOOKS) or "forward" in vars(layer) or torch._C._get_tracing_state()
+    if is_intercepted or not (layer.training and layer.track_running_stats):
+        return layer._call_impl(*arguments)
+    layer._check_input_dim(*arguments)
+    if (batch_count := layer._buffers.get("num_batches_tracked")) is not None:
+        batch_count.add_(1)
+    return vars(layer)[_ALIAS_ATTRIBUTE].handler(*arguments, layer.weight, layer.bias)
+
+
 @cache
 def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
     """A new class reaches a model that is compiled already, which a hook does not, and keeps a subclass's `forward`.
@@ -153,6 +175,8 @@ def _create_redirected_class(original: type[nn.Module]) -> type[nn.Module]:
         "__module__": original.__module__,
         "__jit_unused_properties__": ["running_mean"],
     }
+    if original.forward is _BatchNorm.forward:  # `Module.__call__` prefers this member; compilers do not read it.
+        members["_compiled_call_impl"] = _call_layer
     return type(original.__name__, (original,), members)
 
 

@@ -44,7 +44,8 @@ class GradientClip:
         is_clipped = norm > limit
         factor = (limit / norm).where(is_clipped, 1)
         for group_device, group in groups.items():
-            torch._foreach_mul_(group, factor.to(group_device))
+            if not is_clipped.is_cpu or is_clipped:  # Only a CPU can skip the pass without a wait.
+                torch._foreach_mul_(group, factor.to(group_device))
         is_finite = norm.isfinite()
         updated = average.lerp(norm.minimum(limit), _AVERAGING_RATE).where(average > 0, norm)
         self.average_norm = updated.where(is_finite, average)

@@ -50,7 +50,10 @@ class JoinedPass:
         """By backward pass and layer index. A pass that needs no parameter's gradient leaves its entries here."""
 
     def add_sums(self, layer_index: int, sums: ErrorSums) -> None:
-        """Call in a layer's backward pass, in place of returning its parameters' gradients."""
+        """Call in a layer's backward pass, in place of returning its parameters' gradients.
+
+        If that pass is differentiated, `sums.scale_errors` must be the gain's gradient already.
+        """
         self._sums[torch._C._current_graph_task_id()][layer_index] = sums
 
     def compute_parameter_errors(self) -> list[Tensor | None]:
@@ -60,9 +63,10 @@ class JoinedPass:
             return [None] * (2 * len(self.factors))
         rows = [sums.get(index) or (factors.shift,) * 4 for index, factors in enumerate(self.factors)]
         joined = ErrorSums(*map(torch.cat, zip(*rows, strict=True)))
+        gain_errors = joined.scale_errors if torch.is_grad_enabled() else joined.compute_gain_errors(self._coefficients)
         return [
             part if index in sums else None
-            for errors in (joined.compute_gain_errors(self._coefficients), joined.bias_errors)
+            for errors in (gain_errors, joined.bias_errors)
             for index, part in enumerate(errors.split_with_sizes(self._channel_counts))
         ]
 

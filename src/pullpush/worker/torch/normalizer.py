@@ -11,6 +11,7 @@ from pullpush.worker.torch.joined_factors import ErrorSums, Factors, JoinedPass,
 
 _MAX_CACHED_VALUE_COUNT = 2**15
 """On a CPU, one more pass over a larger input costs more than the four operators that it saves."""
+_is_transforming = torch._C._are_functorch_transforms_active
 _backpropagate = torch.ops.aten.native_batch_norm_backward.default
 
 
@@ -29,13 +30,18 @@ class Normalizer:
         is_input_candidate: bool = False,
     ) -> None:
         self.epsilon = epsilon
+        self._channel_count = len(running_mean)
         self.averaging_rate = 1.0
         self._zeros = torch.zeros_like(running_mean, dtype=torch.promote_types(running_mean.dtype, torch.float32))
         self._ones = self._zeros + 1
         self.coefficients = [self._zeros.clone() for _ in range(3)]
         self.mean, self.variance, self.batch_count = (self._zeros.clone() for _ in range(3))
+        """Of the calls in the plain form. A compiler needs tensors that share no memory."""
+        self.eager_averages = self.mean, self.variance
+        """Of the other calls. `BatchAverages` replaces them by views of one tensor for all layers."""
         self.eager_batch_count = 0
-        """The calls that `batch_count` still lacks."""
+        self.is_captured = False
+        """Whether a CUDA graph may repeat a call, which changes no tensor's version."""
         self.value_count = self._zeros.clone()
         """The values per channel in the largest batch so far."""
         self.sample_count = self._zeros.clone()
@@ -77,36 +83,35 @@ class Normalizer:
             self.has_other_affine.fill_(1)
         gain = self._ones if gain is None else gain
         bias = self._zeros if bias is None else bias
-        value_count = inputs.numel() // self.mean.numel()
-        self._record_counts(value_count, inputs.shape[0])
-        self._record_call_index()
+        is_compiling = torch.compiler.is_compiling()  # A changed attribute would then cause a second compilation.
+        counts = inputs.numel() // self._channel_count, inputs.shape[0]
+        if is_compiling or counts[0] > self._largest_counts[0] or counts[1] > self._largest_counts[1]:
+            self._record_counts(*counts)
+        if is_compiling or not self._has_call_index:
+            self._record_call_index()
         if self._is_input_candidate and inputs.requires_grad:
             self._record_hidden_channels(inputs)
-        # A compiler fuses the plain form, which also has the error message for a batch of one value. A CUDA graph
-        # repeats it without Python.
-        is_plain = torch.compiler.is_compiling() or value_count <= 1 or inputs.device != self.mean.device
-        if is_plain or (inputs.is_cuda and torch.cuda.is_current_stream_capturing()):
+        # A compiler fuses the plain form, which also has the error messages for a batch of one value and for `vmap`.
+        if is_compiling or counts[0] <= 1 or inputs.device != self.mean.device or _is_transforming():
+            return self._normalize_plainly(inputs, gain, bias)
+        if inputs.is_cuda and torch.cuda.is_current_stream_capturing():  # A CUDA graph repeats no Python.
+            self.is_captured = True
             return self._normalize_plainly(inputs, gain, bias)
         self.eager_batch_count += 1
-        apply: Callable[..., Tensor] = _Normalization.apply
         join, index = self.join
         if join and join.is_usable and has_own_affine and gain.dtype == self.mean.dtype and torch.is_grad_enabled():
             joined, token = join.take_pass(index)
-            return apply(inputs, gain, bias, token, (self, joined, index))
-        return apply(inputs, gain, bias, None, (self, None, 0))
+            return _apply_normalization(inputs, token, None, (self, joined, index))
+        return _apply_normalization(inputs, gain, bias, (self, None, 0))
 
     def _record_counts(self, value_count: int, sample_count: int) -> None:
         if not torch.compiler.is_compiling():
-            if value_count <= self._largest_counts[0] and sample_count <= self._largest_counts[1]:
-                return
             self._largest_counts = value_count, sample_count
         self.value_count.clamp_(min=value_count)
         self.sample_count.clamp_(min=sample_count)
 
     def _record_call_index(self) -> None:
         if not torch.compiler.is_compiling():
-            if self._has_call_index:
-                return
             self._has_call_index = True
         self.call_index.clamp_(max=self._call_count.add_(1))
 
@@ -131,21 +136,21 @@ class Normalizer:
 
 
 class _Normalization(torch.autograd.Function):
-    """Makes one or two passes over memory more than `batch_norm`, where the plain form makes five more."""
+    """Makes one or two passes over memory more than `batch_norm`, where the plain form makes five more.
+
+    In a `JoinedPass`, `gain` is the pass's token and `bias` is None.
+    """
 
     @staticmethod
     def forward(
-        context: Any,
-        inputs: Tensor,
-        gain: Tensor,
-        bias: Tensor,
-        _: Tensor | None,
-        source: tuple[Normalizer, JoinedPass | None, int],
+        context: Any, inputs: Tensor, gain: Tensor, bias: Tensor, source: tuple[Normalizer, JoinedPass | None, int]
     ) -> Tensor:
-        normalizer, joined, index = context.source = source
+        normalizer, joined, index = source
         factors = joined.factors[index] if joined else Factors.from_affine(normalizer.coefficients, gain, bias)
-        context.factors = batch_scale, input_scale, shift = factors
-        averages, rate, epsilon = (normalizer.mean, normalizer.variance), normalizer.averaging_rate, normalizer.epsilon
+        batch_scale, input_scale, shift = factors
+        aligned_scale = _align_channels(input_scale, inputs)
+        context.source = *source, batch_scale, aligned_scale
+        averages, rate, epsilon = normalizer.eager_averages, normalizer.averaging_rate, normalizer.epsilon
         if inputs.is_cpu and inputs.numel() > _MAX_CACHED_VALUE_COUNT:
             mean, variance = torch.batch_norm_update_stats(inputs, *averages, rate)
             inverse_deviation = (variance + epsilon).rsqrt_()
@@ -155,34 +160,37 @@ class _Normalization(torch.autograd.Function):
             outputs, mean, inverse_deviation = torch.native_batch_norm(
                 inputs, batch_scale, shift, *averages, True, rate, epsilon
             )
-            outputs.addcmul_(inputs, _align_channels(input_scale, inputs))
+            outputs.addcmul_(inputs, aligned_scale)
         context.save_for_backward(inputs, gain, mean, inverse_deviation)
         return outputs
 
     @staticmethod
-    def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor | None, Tensor | None, None, None]:
+    def backward(context: Any, errors: Tensor) -> tuple[Tensor, Tensor | None, Tensor | None, None]:
         inputs, gain, mean, inverse_deviation = context.saved_tensors
-        normalizer, joined, index = context.source
+        normalizer, joined, index, batch_scale, aligned_scale = context.source
         coefficients = normalizer.coefficients
-        is_differentiated = torch.is_grad_enabled()
-        batch_scale, input_scale, _ = (
-            Factors.from_affine(coefficients, gain, gain) if is_differentiated else context.factors
-        )
+        if is_differentiated := torch.is_grad_enabled():
+            gain = normalizer.own_affine[0] if joined else gain
+            batch_scale, aligned_scale = gain * coefficients[0], _align_channels(gain * coefficients[1], inputs)
         input_errors, scale_errors, bias_errors = _backpropagate(
             errors, inputs, batch_scale, None, None, mean, inverse_deviation, True, normalizer.epsilon, [True] * 3
         )
-        input_errors.addcmul_(errors, _align_channels(input_scale, inputs))
+        input_errors.addcmul_(errors, aligned_scale)
+        sums = ErrorSums(scale_errors, bias_errors, mean, inverse_deviation)
         if is_differentiated:  # A second derivative must not treat the batch's statistics as constants.
             products = (errors * inputs).sum([0, *range(2, inputs.dim())])
             gain_errors = scale_errors * coefficients[0] + products * coefficients[1] + bias_errors * coefficients[2]
-        elif joined:
-            joined.add_sums(index, ErrorSums(scale_errors, bias_errors, mean, inverse_deviation))
-            return input_errors, None, None, None, None
-        else:
-            gain_errors = ErrorSums(scale_errors, bias_errors, mean, inverse_deviation).compute_gain_errors(
-                coefficients
-            )
-        return input_errors, gain_errors, bias_errors, None, None
+            if not joined:
+                return input_errors, gain_errors, bias_errors, None
+            sums = sums._replace(scale_errors=gain_errors)
+        elif not joined:
+            return input_errors, sums.compute_gain_errors(coefficients), bias_errors, None
+        joined.add_sums(index, sums)
+        return input_errors, None, None, None
+
+
+# `Function.apply` itself only prepares for the transforms of `torch.func`, in Python.
+_apply_normalization: Callable[..., Tensor] = vars(torch._C._FunctionBase)["apply"].__get__(None, _Normalization)
 
 
 def _align_channels(values: Tensor, inputs: Tensor) -> Tensor:

@@ -135,7 +135,11 @@ class Preconditioner:
         for group in optimizer.param_groups:
             for weight in group["params"]:
                 if (basis := self.bases.get(weight)) and (gradient := weight.grad) is not None:
-                    gradient += (gradient.flatten(1) @ basis.directions @ basis.changes).view(gradient.shape)
+                    if not gradient.is_contiguous():
+                        gradient += (gradient.flatten(1) @ basis.directions @ basis.changes).view(gradient.shape)
+                        continue
+                    rows = gradient.flatten(1)
+                    rows.addmm_(rows.mm(basis.directions).to(rows.dtype), basis.changes)  # Autocast may be on.
 
     def _record_basis(self, layer: nn.Linear | nn.Conv2d, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
         inputs = next(iter((*arguments, *options.values())))
