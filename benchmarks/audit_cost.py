@@ -38,7 +38,7 @@ def time_method(owner: Any, name: str, durations: dict[str, list[float]], clock:
 
 
 def train() -> None:
-    """Prints median seconds. `_select_state` runs on the training thread, and `save_state` in the background."""
+    """Prints median seconds. `stage_arrays` overlaps the upload, and `save_state` the steps."""
     durations: dict[str, list[float]] = defaultdict(list)
     torch.manual_seed(int(os.environ["RANK"]))
     batches = [(torch.randn(4, 3, 64, 64), torch.randint(1000, (4,))) for _ in range(50)]
@@ -47,6 +47,7 @@ def train() -> None:
     with Worker(model, optimizer) as worker:
         if link := worker.array_worker.audit:
             time_method(AuditedDriver, "_select_state", durations, time.thread_time)
+            time_method(link.store, "stage_arrays", durations, time.thread_time)
             time_method(link.store, "save_state", durations, time.thread_time)
             time_method(worker._local_round, "describe_environment", durations)
             time_method(worker._local_round, "_describe_modes", durations)

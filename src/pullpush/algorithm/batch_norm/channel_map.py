@@ -8,6 +8,12 @@ from pullpush.algorithm.kernels import Doubles
 Mask = NDArray[np.bool_]
 
 
+def compute_median(values: Doubles) -> float:
+    """Returns `np.median(values)` in a fifth of its time, which for a layer's channels is mostly overhead."""
+    ordered = np.sort(values)
+    return float(np.nan if np.isnan(ordered[-1]) else (ordered[(len(values) - 1) // 2] + ordered[len(values) // 2]) / 2)
+
+
 class ChannelMap:
     """Converts between layers and channels, and between buffers and statistics."""
 
@@ -34,7 +40,7 @@ class ChannelMap:
 
     def compute_layer_medians(self, values: Doubles) -> Doubles:
         """Returns, for each channel, the median over its layer."""
-        return np.array([np.median(part) for part in self.split_layers(values)])[self.layer_indices]
+        return np.array([compute_median(part) for part in self.split_layers(values)])[self.layer_indices]
 
     def encode(self, buffers: Doubles) -> Doubles:
         """Converts buffers or moments to statistics."""

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask
+from pullpush.algorithm.batch_norm.channel_map import ChannelMap, Mask, compute_median
 from pullpush.algorithm.kernels import Doubles
 
 SPARSE_DEVIATION_FRACTION = 0.3
@@ -31,5 +31,5 @@ def _find_dead_channels(means: Doubles, deviations: Doubles) -> Mask:
     if means.mean() > max(MIN_RECTIFIED_RATIO * np.abs(means).mean(), MIN_RECTIFIED_MEAN * deviations.mean()):
         is_dead |= is_dead.mean() > MAX_SPARSE_FRACTION
     else:  # One large feature can set the mean. Only a rectified layer can have a dead channel as its median.
-        is_dead &= deviations < SPARSE_DEVIATION_FRACTION * np.median(deviations)
+        is_dead &= deviations < SPARSE_DEVIATION_FRACTION * compute_median(deviations)
     return is_dead

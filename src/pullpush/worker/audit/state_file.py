@@ -101,10 +101,10 @@ def read_safetensors_pieces(file: BinaryIO) -> Iterator[bytes]:
 
 
 def read_state(path: Path) -> CarriedState:
-    """Raises OSError or ValueError if the header is damaged. The caller checks the hash."""
+    """Maps the file into memory. Raises OSError or ValueError if its header is damaged; the caller checks the hash."""
     with path.open("rb") as file:
         header, data_size = _read_header(file)
-        data = np.fromfile(file, np.uint8, data_size)
+        data = np.asarray(np.memmap(file, np.uint8, "r"))[:data_size]
     try:
         return CarriedState(
             {

@@ -36,12 +36,13 @@ class AuditedDriver(ClaimingDriver):
             self._link.store.remove_files()
             return local_round.begin(None)
         nonce = None if self._link.order.must_reset else self._link.sealed_nonce
-        if nonce and (state := self._select_state(current, nonce)):
-            self._state_hash = self._link.start_saving(state, current.number, nonce)
-        else:
+        state = self._select_state(current, nonce) if nonce else None
+        if state is None:
             self._state_hash = local_round.reset_state()
         self._link.absorbed_nonce = None
         self._begin_steps(current)
+        if nonce and state:  # Not earlier, because the background thread may share its core with this one.
+            self._state_hash = self._link.start_saving(state, current.number, nonce)
 
     def finish_round(self) -> None:
         # The state shares the correction and the deviation with the worker, so it must be stored before they change.
@@ -49,8 +50,12 @@ class AuditedDriver(ClaimingDriver):
         work = self._finish_steps()
         is_reset = isinstance(self._state_hash, str)
         claim = self._create_claim(work, state_hash, is_reset=is_reset, environment_hash=self._environment_hash)
-        self._contribute(work, claim, lambda: self._link.start_staging(self._local_round.export_final_arrays()))
+        self._contribute(work, claim)
         self._link.wait_for_staging()
+
+    def _prepare_next_round(self) -> None:
+        self._link.start_staging(self._local_round.export_final_arrays())
+        super()._prepare_next_round()
 
     def _select_state(self, current: Round, sealed_nonce: str) -> CarriedState | None:
         """Puts the worker into the state that follows the contribution `sealed_nonce`. Returns it, or None to reset."""

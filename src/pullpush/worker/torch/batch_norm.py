@@ -199,7 +199,8 @@ class FleetBatchNorm:
         if current.batch_norm.has_centered_inputs is not None:
             limits.has_centered_inputs = current.batch_norm.has_centered_inputs
         if type(self._optimizer) is torch.optim.SGD:  # Other optimizers' steps are not proportional to the gradient.
-            limits.step_factors = self.layers.compute_step_factors(self._optimizer)
+            if not current.batch_norm.has_centered_inputs:  # They cost a pass over the weights.
+                limits.step_factors = self.layers.compute_step_factors(self._optimizer)
         elif self._optimizer:
             limits.has_adaptive_steps = not {"betas", "eps"}.isdisjoint(self._optimizer.param_groups[0])
         if limits.has_adaptive_steps and limits.has_single_class is None:

@@ -11,6 +11,7 @@ from pullpush.protocol.layout import Array
 from pullpush.worker.round_arrays import Outcome
 from pullpush.worker.torch.gradient_scalers import GradientScalers
 from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
+from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import list_state_tensors
 from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import get_tensors
@@ -35,6 +36,7 @@ class DivergenceMonitor:
         self._committed = committed
         self._stall_detector = StallDetector(optimizer, worker_index)
         self._is_stalled = False
+        self._is_optimizer_finite: bool | None = None
 
     def record_stepped_batch(self) -> None:
         """Call after a batch with an optimizer step."""
@@ -53,12 +55,22 @@ class DivergenceMonitor:
             return False
         return True
 
+    def check_optimizer(self) -> None:
+        """Does the slow part of `find_reset_reason` ahead of it, after a round's last step."""
+        # SGD passes a momentum that is not finite on to the weights.
+        is_sgd = all(type(member) is torch.optim.SGD for member in list_members(self._optimizer))
+        tensors = [] if is_sgd else list_state_tensors(self._optimizer)
+        self._is_optimizer_finite = _are_finite(tensor for tensor in tensors if tensor.ndim > 0)
+
     def find_reset_reason(self, outcome: Outcome, step_count: int) -> ResetReason | None:
         """Returns why the optimizer must be reset after a round of `step_count` steps, if it must."""
+        if self._is_optimizer_finite is None:
+            self.check_optimizer()
+        is_optimizer_finite, self._is_optimizer_finite = self._is_optimizer_finite, None
         # No server checks the update of a worker that is late.
         if outcome.reason == "non-finite" or (not outcome.is_included and self._has_diverged()):
             return "diverged"
-        if not _are_finite(tensor for tensor in list_state_tensors(self._optimizer) if tensor.ndim > 0):
+        if not is_optimizer_finite:
             return "optimizer-overflowed"  # A squared gradient overflowed, but no weight did.
         if self._is_stalled and step_count > 0 and not outcome.is_included:
             return "stalled"  # A large momentum could make every later round stall after its first steps.

@@ -231,6 +231,10 @@ class LocalRound:
         self._arrays.record_work(self.round, work.step_count, work.learning_rate_sums)
         return [self._arrays.encode_slice(index) for index in self._arrays.slicing.indices]
 
+    def prepare_outcome(self) -> None:
+        """Rank 0 may call it during the upload, to shorten `apply_outcome`."""
+        self._divergence.check_optimizer()
+
     def apply_outcome(self, outcome: Outcome) -> None:
         """Resets whatever a diverged round has left behind."""
         if outcome.is_included:
@@ -323,7 +327,7 @@ class LocalRound:
             self._schedule.ignore_calls(False)
             self._load_start()
         self._phase = "running"
-        self._modes = self._describe_modes()
+        self._modes = self._describe_modes() if self._data.is_audited else {}
         self._transfer.averages.begin_round()
         self._batch_norm.begin_round(current, self._schedule.get_peak_rates())
         if self._batch_norm.may_undo_steps:

@@ -97,6 +97,7 @@ class OptimizerRollback:
     def import_state(self, state: Mapping[str, Array]) -> None:
         """Adopts a result of `export_state`."""
         tensors = dict(get_tensors(self._model))
+        self._restore_states({})  # That frees the memory for the new tensors.
         parts, keys = unflatten_state(state)
         self._group_keys = set(keys)
         self._reset_count = int(state["reset_count"])
@@ -104,16 +105,17 @@ class OptimizerRollback:
             {
                 part: ({tensors[name]: value for name, value in by_name.items()} | shared_state, groups)
                 for part, (by_name, shared_state, groups) in zip(_list_optimizers(self._optimizer), parts, strict=True)
-            }
+            },
+            must_copy=False,
         )
 
-    def _restore_states(self, states: OptimizerStates) -> None:
+    def _restore_states(self, states: OptimizerStates, *, must_copy: bool = True) -> None:
         self._prepared_state = None
         self._optimizer.zero_grad()
         for part in _list_optimizers(self._optimizer):
             state, groups = states.get(part, ({}, []))
             part.state.clear()
-            part.state.update(_copy_state(state))
+            part.state.update(_copy_state(state) if must_copy else state)
             for group, saved in zip(part.param_groups, groups, strict=False):
                 group.update({key: value for key, value in _copy_numbers(saved).items() if key in self._group_keys})
 

@@ -51,9 +51,11 @@ class RoundDriver:
     def _finish_steps(self) -> LocalWork:
         return self._local_round.finish(partial(self._hooks.on_end, self._array_worker) if self._hooks.on_end else None)
 
-    def _contribute(
-        self, work: LocalWork, claim: ReplayClaim | None = None, on_encoded: Callable[[], None] | None = None
-    ) -> None:
+    def _prepare_next_round(self) -> None:
+        """Runs during the upload."""
+        self._local_round.prepare_outcome()
+
+    def _contribute(self, work: LocalWork, claim: ReplayClaim | None = None) -> None:
         outcome = self._array_worker.finish_round(
             work.step_count,
             work.learning_rate_sums,
@@ -62,6 +64,6 @@ class RoundDriver:
             clipped_step_count=work.clipped_step_count,
             replay=claim,
             metrics=self.metrics.take_means(work.learning_rate_sums, work.step_count),
-            on_encoded=on_encoded,
+            on_encoded=self._prepare_next_round,
         )
         self._local_round.apply_outcome(outcome)
