@@ -90,7 +90,7 @@ def test_leader_continues_from_the_audit_history_that_it_has_stored():
     fleet.run_rounds(1)
     content = history.AuditHistory(fleet.state).encode(0, 3)
     delta = create_delta(SECOND, parent, content, history.list_sums)
-    assert len(delta.exact) < len(content) - 10 * 8192
+    assert len(msgspec.msgpack.encode(delta)) < 0.35 * len(content)
     restored = history.load_history(apply_delta(parent, delta), 0, 3, 6)
     assert (
         restored.encode(0, 3).tobytes() == history.AuditHistory(fleet.state).adopt_sums(content).encode(0, 3).tobytes()

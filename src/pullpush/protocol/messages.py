@@ -228,7 +228,7 @@ class SumTable(Struct, frozen=True, kw_only=True):
 
 
 class StateDelta(Struct, frozen=True):
-    """A rule's state, given that of `parent_id`. Without tables, `exact` is the whole state."""
+    """A rule's state, given that of `parent_id`. `exact` is compressed, or without tables the whole state."""
 
     exact: bytes
     parent_id: AttemptId | None = None

@@ -1,11 +1,13 @@
 """The rule's state as a change from the previous round's. See journal/rule-state-delta.md.
 
 Most of a state is decayed sums of sketches. Their change is rounded to 8 bits a value, and the leader continues from
-the rounded sums, so the replicas reproduce its state bit for bit without running the rule. All else is sent as it is.
+the rounded sums, so the replicas reproduce its state bit for bit without running the rule. All else is exact, and
+compressed against the previous state.
 """
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -14,6 +16,12 @@ from pullpush.algorithm.kernels import Bytes, Floats, compile_block_function, co
 from pullpush.protocol.messages import StateDelta, SumTable
 from pullpush.protocol.records import AttemptId
 
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
+_MAX_WINDOW_BITS = 30
 _GROUP_SIZE = 32
 """Values with one scale: the sketch of one tensor."""
 _GROUP_BYTES = 2 + _GROUP_SIZE
@@ -72,15 +80,26 @@ def _advance_table(parent: Bytes, state: Bytes, table: SumTable, *, is_new: bool
     _advance_rows(*rows, np.frombuffer(table.groups, np.uint8), table.row_bytes, table.sum_bytes, is_new)
 
 
-def _iterate_exact_parts(state: Bytes, tables: list[SumTable]) -> Iterator[Bytes]:
+def _iterate_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> Iterator[Bytes]:
     """Yields views of all that is outside the sums."""
     position = 0
-    for table in tables:
-        rows = _get_rows(state, table.offset, table)
-        yield state[position : table.offset]
+    tables_by_offset = {table.parent_offset if is_parent else table.offset: table for table in tables}
+    for offset, table in sorted(tables_by_offset.items()):
+        rows = _get_rows(state, offset, table)
+        yield state[position:offset]
         yield rows[: -table.sum_bytes].reshape(-1, table.row_bytes)[:, table.sum_bytes :]
-        position = table.offset + len(rows)
+        position = offset + len(rows)
     yield state[position:]
+
+
+def _join_exact_parts(state: Bytes, tables: list[SumTable], *, is_parent: bool = False) -> bytes:
+    return b"".join(part.ravel().data for part in _iterate_exact_parts(state, tables, is_parent=is_parent))
+
+
+def _create_prefix(parent: Bytes, tables: list[SumTable]) -> tuple[zstd.ZstdDict, int]:
+    """An audited run's state repeats the evidence, the pins and the headers of earlier rounds."""
+    content = _join_exact_parts(parent, tables, is_parent=True)
+    return zstd.ZstdDict(content.ljust(8), is_raw=True).as_prefix  # zstd refuses a shorter one.
 
 
 def create_delta(
@@ -103,14 +122,25 @@ def create_delta(
             )
             _advance_table(parent, state, table, is_new=True)
             tables.append(table)
-    tables.sort(key=lambda table: table.offset)
-    exact = b"".join(part.ravel().data for part in _iterate_exact_parts(state, tables))
-    return StateDelta(exact, parent_id if tables else None, tables)
+    exact = _join_exact_parts(state, tables)
+    if not tables:
+        return StateDelta(exact)
+    options: dict[int, int] = {
+        zstd.CompressionParameter.compression_level: 1,
+        zstd.CompressionParameter.enable_long_distance_matching: 1,
+        zstd.CompressionParameter.window_log: _MAX_WINDOW_BITS,
+    }
+    return StateDelta(
+        zstd.compress(exact, options=options, zstd_dict=_create_prefix(parent, tables)), parent_id, tables
+    )
 
 
 def apply_delta(parent: Bytes, delta: StateDelta) -> Bytes:
     """Returns the state as `create_delta` left it."""
-    exact = np.frombuffer(delta.exact, np.uint8)
+    if not delta.tables:
+        return np.frombuffer(delta.exact, np.uint8)
+    options: dict[int, int] = {zstd.DecompressionParameter.window_log_max: _MAX_WINDOW_BITS}
+    exact = np.frombuffer(zstd.decompress(delta.exact, _create_prefix(parent, delta.tables), options), np.uint8)
     state = np.empty(len(exact) + sum(table.row_count * table.sum_bytes for table in delta.tables), np.uint8)
     for part in _iterate_exact_parts(state, delta.tables):
         part[...], exact = exact[: part.size].reshape(part.shape), exact[part.size :]

@@ -103,9 +103,8 @@ class FilterFiles:
                 return read_checked(self._get_path(attempt_id, _STATE_SUFFIX))
             content = read_checked(self._get_path(attempt_id, _DELTA_SUFFIX))
             delta = msgspec.msgpack.decode(content.data, type=StateDelta)
-            if delta.parent_id is None:
-                return np.frombuffer(delta.exact, np.uint8)
-            return apply_delta(read_checked(self._get_path(delta.parent_id, _STATE_SUFFIX)), delta)
+            parent_path = delta.parent_id and self._get_path(delta.parent_id, _STATE_SUFFIX)
+            return apply_delta(read_checked(parent_path) if parent_path else np.zeros(0, np.uint8), delta)
 
         try:
             return await asyncio.to_thread(read_files)
