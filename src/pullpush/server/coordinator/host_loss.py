@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable, Collection, Set
 
-from pullpush.concurrency import race
+from pullpush.concurrency import gather_all, race
 from pullpush.config import Config, ServerSpec
 from pullpush.transport.resolver import HostResolver
 
@@ -35,6 +35,12 @@ async def is_host_answering(server: ServerSpec) -> bool:
         delays = [index * ATTEMPT_INTERVAL_SECONDS for index in range(ATTEMPT_COUNT)]
         return await race(*(connect_after(delay, host) for delay in delays for host in addresses), count_intervals())
     return True
+
+
+async def find_silent_hosts(servers: Collection[ServerSpec]) -> set[str]:
+    """Returns the hosts of `servers` that do not answer."""
+    answers = await gather_all(map(is_host_answering, servers))
+    return {server.host for server, is_answering in zip(servers, answers, strict=True) if not is_answering}
 
 
 async def wait_for_host_loss(server: ServerSpec, own_host: str, get_due_at: Callable[[], float]) -> None:

@@ -3,11 +3,11 @@
 import asyncio
 from collections import Counter
 
-from pullpush.concurrency import TRANSIENT_ERRORS, Signal, gather_all, maintain_tasks, race
+from pullpush.concurrency import TRANSIENT_ERRORS, Signal, maintain_tasks, race
 from pullpush.errors import UnavailableError
 from pullpush.protocol import routes
 from pullpush.server.commit_log.interface import compute_lease_seconds
-from pullpush.server.coordinator.host_loss import is_host_answering, wait_for_host_loss
+from pullpush.server.coordinator.host_loss import find_silent_hosts
 from pullpush.transport.client import Transport
 
 PROBE_SECONDS = 0.1
@@ -58,16 +58,16 @@ class PeerWatch:
 
     async def _raise_at_host_loss(self, name: str) -> set[str]:
         await asyncio.sleep(_REPLY_DUE_SECONDS)
-        servers = self._transport.config.servers
-        if servers.keys() >= {name, self._name}:
-            peer, own_host = servers[name], servers[self._name].host
-            aggregators = self._transport.config.get_servers("aggregator")
-            neighbors = {spec.host: spec for spec in aggregators if spec.site == peer.site and spec.host != own_host}
-            neighbors.pop(peer.host, None)
-            checks = (is_host_answering(spec) for spec in neighbors.values())
-            _, *answers = await gather_all([wait_for_host_loss(peer, own_host, lambda: 0), *checks])
-            silent_hosts = (host for host, is_answering in zip(neighbors, answers, strict=True) if not is_answering)
-            self.lost_hosts[name] = {peer.host, *silent_hosts}
+        config = self._transport.config
+        if config.servers.keys() >= {name, self._name}:
+            peer, own_host = config.servers[name], config.servers[self._name].host
+            if peer.host == own_host:
+                await asyncio.Future()
+            neighbors = (spec for spec in config.get_servers("aggregator") if spec.site == peer.site)
+            specs = {spec.host: spec for spec in (*neighbors, peer) if spec.host != own_host}
+            while peer.host not in (silent_hosts := await find_silent_hosts(specs.values())):
+                await asyncio.sleep(PROBE_SECONDS)
+            self.lost_hosts[name] = silent_hosts
         raise UnavailableError(f"the host of {name} does not answer")
 
     async def _probe_peer(self, name: str) -> None:
