@@ -69,6 +69,8 @@ With 10 workers, two attackers and ten kills, eight seeds gave no violation, no 
 
 ## The state stays in `/prepare`
 
+It has since become [a delta](rule-state-delta.md), which neither option below considered.
+
 The plan was to take the rule's state off the commit path. It is 15.8 MB at 256 workers and 161 tensors, with the headers and hashes. Its cost was measured on four cores of one loaded machine, with `benchmarks.sync_round`, 4 workers,
 25M parameters and `/prepare` padded to the state's size. The figures are the median sync time in seconds, of three alternating runs:
 

@@ -56,3 +56,21 @@ All were found by the history checker or by a code review, not by the author.
   candidate that was gone, which made the next one late. One replica stayed off the fast path for 165 rounds.
 - **Catch-up is bound by bandwidth.** With a small model it was one round trip between sites per round. It now reads 16
   rounds, or 64 MiB, ahead.
+
+## Round trips between sites
+
+Counted from the code, from the last upload to the worker that hears the commit. On real machines with round trips of 30 to 80 ms, the log and the records together took 0.15 to 0.22 s.
+
+| Step | Round trips | Could it go? |
+|---|--:|---|
+| Receipt, plan | 1 | No: the weights depend on every site. |
+| Sums to the owner, and the aggregate back | 1 | Sending each sum to every site halves it, and doubles the bytes. |
+| The reply to `/prepare` | 0.5 | No (P1). |
+| The swap in etcd | 1, or 2 through a follower | With etcd's leader on the leader's host, every loss of that host would also need etcd's election of 1 to 2 s. |
+| `/commit`, twice | 2 | See below. |
+| The announcement | 0.5 | No (P2). |
+
+The second `/commit` proves that a majority held the record at one instant. Asking the leader's own replica before and after one remote call proves the same. But its fsync then precedes the remote one, so the gain is the shortest round trip
+less 5 to 10 ms (computed): 20 ms of a round, and a loss within one site. Using the incarnations from `/prepare` as the first pass is wrong, since a replica can lose its disk between its own reply and another's. None of these was built.
+
+The announcement of the sealed attempt now goes out while the rule runs in its thread. It used to follow the plans, and so competed with `/prepare` for the event loop, at about 0.1 ms a worker. An aggregator holds a request for a candidate until its plan arrives.

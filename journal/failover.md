@@ -85,3 +85,19 @@ Seconds added to the round, with the hosts' packets dropped from the seal on (`b
 
 A lost site costs more since its workers still look connected: the leader waits 0.7 s for its second aggregator, and 1.75 s for workers that may be sending again. etcd's election timeout stayed at 1 s.
 The reference job was not run. Its resent slice and its repeated exchange add about 1 s (computed), so a site's 5 s is not shown there.
+
+## A lost site, without its two waits
+
+A standby that finds the leader's reply overdue now checks every aggregator host of that site too. The new leader then waits for none of the silent ones. If the site has several and all are silent, it also does not wait for that site's workers in
+its first round. If they are alive after all, what they deliver in time still counts. One silent host proves nothing about the workers, so a site with one aggregator host keeps the wait.
+
+| Lost, under heavier load than above | Before, s | After, s |
+|---|--:|--:|
+| An aggregator | 1.5 | 1.7 |
+| The leader's host | 2.1, 0.8 | 1.2, 1.9 |
+| The leader's site | 4.3 | 1.8, 4.0 |
+
+The 4.0 was a wrong first version, which checked the other hosts only once: the leader was stopped a moment before its site was cut, so they had still answered. Each check of the leader's host now includes them.
+
+Two changes need latency to show, and were not measured. A standby campaigns as soon as a majority suspects the leader, and not at its next poll, up to 0.2 s later. An elected one opens its connections to the aggregators while it recovers, which saves two round trips.
+A takeover still has about 20 round trips in sequence (counted): four requests to etcd, two reads of the replicas, the promise and the membership twice each, the stored failure, and the aggregators' reports. That is 1 s at 50 ms, which these runs lack.

@@ -2,8 +2,8 @@
 
 ## Problem
 
-The replicas store the rule's state with each round, so that a new leader commits the same bytes ([WRONG-21](bugs/wrong-21-older-filter-state.md)). At 161 tensors it has 35 KB for each worker, and 57 KB in an audited run.
-With 1,000 workers it made 71 MB leave the leader's site per round, and it took most of the 0.4 s from the seal to the stored round. At 4,096 audited workers it was close to the limit of a message, 256 MiB.
+The replicas store the rule's state with each round, so that a new leader commits the same bytes ([WRONG-21](bugs/wrong-21-older-filter-state.md)). At 161 tensors it has 35 KB for each worker, and 57 to 66 KB in an audited run.
+With 1,000 workers it made 71 MB leave the leader's site per round, and it took most of the 0.4 s from the seal to the stored round. At 4,096 audited workers it reached the limit of a message, 256 MiB.
 
 ## Options
 
@@ -20,7 +20,17 @@ Sizes are computed, for each worker and remote replica under the default rule.
 | 4 bits, with the rounding error carried to the next round | 5.6 | That error is state too, so a failover would change the bytes. |
 
 The leader rounds its own state, so a replica reproduces it exactly by adding the change, and knows nothing about the rule. A round's own tests use exact values; only what later rounds remember is rounded, by 0.54% of one round's step.
-Counters, trust, standings and the expected drift corrections are sent as they are. An audited run therefore still sends about 36 KB for each worker.
+Counters, trust, standings and the expected drift corrections stay exact.
+
+That left 37 KB for each audited worker, which mostly repeats the previous state at other offsets: the evidence of two rounds, the pins, the rates. Measured on synthetic sketches at 256 workers, without the contributions' headers:
+
+| The exact part | KB | ms |
+|---|--:|--:|
+| As it is | 37.0 | |
+| zstd with the previous state as a dictionary, levels 1 and 3 | 23.0, 17.4 | 14, 27 |
+| **zstd with it as a prefix, and long-distance matching** | 7.8 | 19 |
+
+The `zstandard` package's dictionary gave 19.0 even with long-distance matching. `backports.zstd` has prefixes, and is the standard library's module from Python 3.14 on. An audited worker now takes 15.4 KB in place of 66.
 
 A group of 32 values is coded from zero if that is smaller than its change. Otherwise a spare would inherit the rounding error of its predecessor's cleared sums.
 
