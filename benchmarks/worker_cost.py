@@ -1,6 +1,6 @@
 """Measures a worker's own costs, where its training costs next to nothing. Each command prints one line of JSON.
 
-    OMP_NUM_THREADS=1 python -m benchmarks.worker_cost round [--audited] [--parameters 300000000]
+    OMP_NUM_THREADS=1 python -m benchmarks.worker_cost round [--audited] [--preconditioned] [--parameters 300000000]
     OMP_NUM_THREADS=1 python -m benchmarks.worker_cost step [--preconditioned]
 
 `round` gives the CPU time between two rounds and the memory beside training, by default of ResNet-50. No auditor runs.
@@ -29,9 +29,6 @@ from pullpush.config import RunSettings
 from pullpush.launcher.local.local_cluster import LocalCluster
 from pullpush.transport.credentials import AUDIT_SECRET_FILE
 
-WARMUP_ROUND_COUNT = 8
-"""An audited worker overwrites its old state files only after about as many."""
-ROUND_COUNT = 16
 _IMAGE_SHAPE = 3, 32, 32
 
 
@@ -65,8 +62,8 @@ class Training:
 
 
 @contextlib.contextmanager
-def start_cluster(model, rule, **run_options):
-    run, algorithm = RunSettings(deadline_seconds=1e5, **run_options), AlgorithmSettings(rule=rule)
+def start_cluster(model, algorithm, **run_options):
+    run = RunSettings(deadline_seconds=1e5, **run_options)
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster.create(Path(directory), run, worker_count=1, algorithm=algorithm) as cluster,
@@ -80,24 +77,25 @@ def start_cluster(model, rule, **run_options):
 
 def train_plainly(parameter_count):
     training = Training(create_wide_model, parameter_count)
-    for _ in range(ROUND_COUNT):
+    for _ in range(16):
         training.take_step()
     return read_peak_megabytes(os.getpid()), sum(parameter.numel() for parameter in training.model.parameters())
 
 
-def train_rounds(parameter_count, cluster_path):
+def train_rounds(options, cluster_path):
     """Returns the peak memory, and the mean CPU seconds of a round: on the training thread, and on the others."""
     from pullpush import Worker  # Its imports count as the worker's memory.
 
-    training, rows = Training(create_wide_model, parameter_count), []
-    with Worker(training.model, training.optimizer, cluster_path, index=0) as worker:
+    training, rows = Training(create_wide_model, options.parameters), []
+    input_shape = _IMAGE_SHAPE if options.preconditioned else None
+    with Worker(training.model, training.optimizer, cluster_path, index=0, input_shape=input_shape) as worker:
         stopped_at = 0.0
         for _ in worker.iterate([None]):
             if worker.step_count == 0:
                 rows.append((time.thread_time() - stopped_at, time.process_time() - time.thread_time()))
             training.take_step()
             stopped_at = time.thread_time()
-    own_seconds, other_seconds = zip(*rows[WARMUP_ROUND_COUNT:], strict=True)
+    own_seconds, other_seconds = zip(*rows[options.warmup_rounds :], strict=True)
     other_mean = (other_seconds[-1] - other_seconds[0]) / (len(other_seconds) - 1)
     return read_peak_megabytes(os.getpid()), statistics.fmean(own_seconds), other_mean
 
@@ -109,10 +107,12 @@ def call_in_new_process(function, *arguments):
 
 def measure_rounds(options):
     plain_megabytes, parameter_count = call_in_new_process(train_plainly, options.parameters)
-    run_options = {"rounds": WARMUP_ROUND_COUNT + options.rounds + 1, "local_steps": 2}
-    rule = "audited" if options.audited else "spectral"
-    with start_cluster(Training(create_wide_model, options.parameters).model, rule, **run_options) as cluster_path:
-        megabytes, own_seconds, other_seconds = call_in_new_process(train_rounds, options.parameters, cluster_path)
+    run_options = {"rounds": options.warmup_rounds + options.rounds + 1, "local_steps": 2}
+    algorithm = AlgorithmSettings(
+        rule="audited" if options.audited else "spectral", download_bits=options.download_bits
+    )
+    with start_cluster(Training(create_wide_model, options.parameters).model, algorithm, **run_options) as cluster_path:
+        megabytes, own_seconds, other_seconds = call_in_new_process(train_rounds, options, cluster_path)
     return {
         "training_thread_milliseconds": 1000 * own_seconds,
         "other_threads_milliseconds": 1000 * other_seconds,
@@ -127,7 +127,7 @@ def measure_steps(options):
     plain, training = (Training(create_narrow_model, batch_size=2) for _ in range(2))
     input_shape, rows = _IMAGE_SHAPE if options.preconditioned else None, []
     with (
-        start_cluster(training.model, "mean", rounds=1, local_steps=500) as cluster_path,
+        start_cluster(training.model, AlgorithmSettings(rule="mean"), rounds=1, local_steps=500) as cluster_path,
         Worker(training.model, training.optimizer, cluster_path, index=0, input_shape=input_shape) as worker,
         contextlib.closing(worker.iterate([None])) as batches,
     ):
@@ -147,7 +147,9 @@ def main():
     parser.add_argument("command", choices=commands)
     parser.add_argument("--audited", action="store_true")
     parser.add_argument("--parameters", type=int, help="of an MLP, in place of ResNet-50")
-    parser.add_argument("--rounds", type=int, default=ROUND_COUNT, help="measured rounds")
+    parser.add_argument("--rounds", type=int, default=16, help="measured rounds")
+    parser.add_argument("--warmup-rounds", type=int, default=8, help="state files are reused after six")
+    parser.add_argument("--download-bits", type=int, default=3)
     parser.add_argument("--preconditioned", action="store_true")
     options = parser.parse_args()
     figures = {name: round(value, 2) for name, value in commands[options.command](options).items()}

@@ -113,7 +113,7 @@ def test_warm_start_on_other_images(tmp_path, pretrained_resnet):
 
 
 @pytest.mark.parametrize("local_steps", [50, 100])
-@pytest.mark.parametrize("transform", [lambda x: 0.225 * x + 0.45, lambda x: x + 1.5], ids=["unit-range", "shifted"])
+@pytest.mark.parametrize("transform", [lambda x: 0.225 * x + 0.45, lambda x: x + 3], ids=["unit-range", "shifted"])
 def test_warm_start_on_another_input_range_needs_a_reset(tmp_path, pretrained_resnet, transform, local_steps):
     arguments = copy.deepcopy(pretrained_resnet), create_batches(100, transform), 1e-5, create_cosine(100)
     expected = measure_accuracy(train_plainly(*arguments), transform)
