@@ -2,12 +2,15 @@
 
 import time
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
 
 from harness.torch_training import PLAIN_AVERAGE, start_cluster
 from pullpush import ArrayWorker, Worker
+from pullpush.worker.round_arrays import Outcome
+from pullpush.worker.torch.divergence import DivergenceMonitor
 
 
 def create_model():
@@ -130,3 +133,15 @@ def test_state_in_a_parameter_group_is_reset_and_an_assigned_option_is_not(tmp_p
             model.weight.grad = torch.full((1, 1), 3.0 if index else torch.nan)
             optimizer.step()
     assert model.weight.item() == pytest.approx(0.8)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_infinite_momentum_behind_clamped_weights_resets_the_optimizer(is_prepared):
+    model = torch.nn.Linear(2, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
+    monitor = DivergenceMonitor(model, optimizer, np.zeros(1, np.float32), 0)
+    for value, expected in (1.0, None), (torch.inf, "optimizer-overflowed"), (1.0, None):
+        optimizer.state[model.weight]["momentum_buffer"] = torch.full_like(model.weight, value)
+        if is_prepared:
+            monitor.check_optimizer()
+        assert monitor.find_reset_reason(Outcome(True), 1) == expected

@@ -11,7 +11,6 @@ from pullpush.protocol.layout import Array
 from pullpush.worker.round_arrays import Outcome
 from pullpush.worker.torch.gradient_scalers import GradientScalers
 from pullpush.worker.torch.nested_state import flatten_state, unflatten_state
-from pullpush.worker.torch.optimizer_group import list_members
 from pullpush.worker.torch.optimizer_state import list_state_tensors
 from pullpush.worker.torch.stall import StallDetector
 from pullpush.worker.torch.tensors import get_tensors
@@ -57,9 +56,7 @@ class DivergenceMonitor:
 
     def check_optimizer(self) -> None:
         """Does the slow part of `find_reset_reason` ahead of it, after a round's last step."""
-        # SGD passes a momentum that is not finite on to the weights.
-        is_sgd = all(type(member) is torch.optim.SGD for member in list_members(self._optimizer))
-        tensors = [] if is_sgd else list_state_tensors(self._optimizer)
+        tensors = list_state_tensors(self._optimizer)
         self._is_optimizer_finite = _are_finite(tensor for tensor in tensors if tensor.ndim > 0)
 
     def find_reset_reason(self, outcome: Outcome, step_count: int) -> ResetReason | None:
