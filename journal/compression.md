@@ -98,10 +98,28 @@ Simulated points against release 0.3.0's codecs, paired by seed from 70 on, with
 
 Every mean is within the limit. With six seeds, `flip-update` and `cnn` had been at -0.20 and -0.21, so those two got four more.
 
-### The default stays at 8 bits
+### Release 0.4.0 kept 8 bits
 
 **Wrong guess: that 64 workers and 200 rounds stand for the full size.** On those rows and one full-size seed, I made 3 bits the default from 32 workers on. The next full-size seed then lost 1.63 points under attack.
 The filter left that run's attackers 0.70 of their weight, against 0.54 with the old codecs, so I restored the default. The last seed then gained 1.37, and the first had lost 0.05.
 There the attackers kept 0.88 against 0.84, so the attack's damage varies by over a point for other reasons too. The mean of three seeds meets the limit, but with a standard error of six times the limit it shows little, so 3 bits are opt-in. A run takes 20 minutes of CPU time.
 
-Still to do: ten full-size seeds under both rules, with a column for the fitted quantizer alone. That is on by default, and is compared with "peak" only up to 64 workers.
+### The default is 3 bits from 32 workers on
+
+Full-size seeds cannot settle 0.15 points: at 1.5 points a pair, a standard error of 0.05 needs 900 pairs of 20 minutes each. So the next measurement used many small runs:
+40 workers, 150 rounds of 50 steps, seeds 70 to 86, 3 bits against fitted 8 bits (simulated; `benchmarks.audits custom` with `--set download_bits=3`).
+
+| Task, rule | Attack | Points, with the standard error | Deviation of one pair |
+|---|---|--:|--:|
+| `mixture`, filter | | -0.11 ± 0.06 | 0.24 |
+| | `dead-units` | -0.04 ± 0.08 | 0.33 |
+| | `scaled-split-shift` | 0.00 ± 0.10 | 0.42 |
+| `long-tail`, audited | | +0.03 ± 0.06 | 0.25 |
+| These 68 pairs | | -0.03 ± 0.04 | |
+| `long-tail`, audited | `scaled-split-shift` from the largest shards | -0.07 ± 0.29 | 1.19 |
+
+The pooled loss is three standard errors under the limit, and the earlier rows agree. No single row excludes 0.15. The last row shows that an attack can amplify any
+perturbation: a few steps less for each worker moved the same runs by 1.16 a pair. So differences of 1.5 points in either direction say nothing about the codec.
+
+What stays unproven is a small loss under attack at full size. Against it stand 60% of the bytes: with 32 workers on one aggregator, the idle time fell from 4.54 to 2.53 s without relays, and from 2.21 to 1.93 s with them (download-relay.md).
+A fleet under 32 workers keeps 8 bits. It saves little, and keeps bytes that no server fault changes. The fitted quantizer is compared with "peak" only up to 64 workers.

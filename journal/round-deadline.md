@@ -38,3 +38,7 @@ filtered workers a tiny weight would satisfy P3 only in letter, so with fewer wo
 
 Losing any aggregator postponed the seal by 1.5 s, for resends. An aggregator with a mismatched cluster file reconnected
 every second, held nothing, and postponed the seal for ever. Only the loss of one that had slices counts now.
+
+## Later
+
+The deadline now follows the fastest tenth, within 4% of the median, and workers stop in turn: see staggered-stops.md.

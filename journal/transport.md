@@ -3,7 +3,7 @@
 ## Problem
 
 An aggregator moves about 100 MB in and 230 MB out per round over mutual TLS, and the leader talks to up to 1,000
-workers. Workers are forked, and must connect outward only.
+workers. Workers are forked, and must work with outward connections only. A relay's port is optional (download-relay.md).
 
 ## Options
 

@@ -22,6 +22,7 @@ from pullpush.algorithm.sum_encoding import RESIDUAL_BITS, encode_with_feedback
 from pullpush.demo.stragglers import get_slowdowns
 from pullpush.errors import RefusedError
 from pullpush.protocol.channels import CHANNELS, create_channels
+from pullpush.worker.round_timer import compute_upload_position
 from pullpush.worker.torch.preconditioner import Preconditioner
 
 _NO_CONSTANTS = np.zeros(0, np.uint8)
@@ -203,7 +204,9 @@ class Simulation:
         slowdowns = np.ones(scenario.worker_count)
         if scenario.has_stragglers:
             slowdowns = get_slowdowns(len(slowdowns), self.round_number + 1, scenario.seed)[self._slowdown_indices]
-        fractions = np.minimum(scenario.deadline_factor * np.median(slowdowns) / slowdowns, 1)
+        positions = np.array([compute_upload_position(i, self.round_number + 1) for i in range(len(slowdowns))])
+        stops = scenario.deadline_factor - scenario.stagger_fraction * positions
+        fractions = np.minimum(stops * np.median(slowdowns) / slowdowns, 1)
         fractions[self.attack.attackers] = 1
         return (scenario.local_steps * fractions).astype(np.int64)
 

@@ -71,6 +71,8 @@ class Scenario:
     """The persistent stragglers are the workers that hold most of the last two classes."""
     deadline_factor: float = DEADLINE_FACTOR
     """The deadline, as a multiple of the median worker's time for `local_steps`."""
+    stagger_fraction: float = 0.0
+    """The part of that time over which the workers' stops are spread. It is 0 unless their uploads would queue."""
 
 
 @dataclass(frozen=True)

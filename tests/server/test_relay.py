@@ -177,10 +177,10 @@ def test_timeout_spares_peers_behind_a_busy_link_but_not_a_dripping_one(own_rate
 
 
 def test_groups_keep_hosts_together_and_sites_apart():
-    addresses = ["x"] * 5 + ["y"] * 10 + ["z"] * 2 + ["z"] * 3
-    members = [RelayMember(worker, "", address, 1) for worker, address in enumerate(addresses)]
-    groups = form_groups(reversed(members), ["a"] * 17 + ["b"] * 3)
-    assert [(group[0].worker, len(group)) for group in groups] == [(0, 5), (5, 8), (13, 4), (17, 3)]
+    groups = form_groups(
+        WorkerGroup(host="", site=site, count=count) for site, count in zip("aaab", (5, 10, 2, 3), strict=True)
+    )
+    assert [(group[0], len(group)) for group in groups] == [(0, 5), (5, 8), (13, 4), (17, 3)]
 
 
 @pytest.mark.parametrize(

@@ -1,18 +1,20 @@
 """Divides the workers of a site into the groups that share the download of an aggregate."""
 
+import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from pullpush.config import WorkerGroup
 from pullpush.protocol import routes
 from pullpush.protocol.relay import MAX_GROUP_SIZE, RelayMember, RelayRequest
 from pullpush.server.aggregator.state import AggregatorState, JobKey
 from pullpush.transport.service import Call, Service
 
 REGISTRATION_ROUND_COUNT = 4
-"""A worker stays in its group for this many rounds after its last request, so one missed round regroups nobody."""
+"""A worker is a member for this many rounds after its last request, so one missed round closes no connection."""
 
 
 class _Registration(NamedTuple):
@@ -21,19 +23,20 @@ class _Registration(NamedTuple):
     round: int
 
 
-def form_groups(members: Iterable[RelayMember], worker_sites: Sequence[str]) -> list[list[RelayMember]]:
-    """Keeps the workers of one address together, since what they exchange crosses no link."""
-    hosts = defaultdict[tuple[str, str], list[RelayMember]](list)
-    for member in sorted(members, key=lambda member: member.worker):
-        hosts[worker_sites[member.worker], member.address].append(member)
-    site_groups = defaultdict[str, list[list[RelayMember]]](list)
-    for (site, _), host_members in hosts.items():
-        groups = site_groups[site]
-        for first in range(0, len(host_members), MAX_GROUP_SIZE):
-            chunk = host_members[first : first + MAX_GROUP_SIZE]
-            if not groups or len(groups[-1]) + len(chunk) > MAX_GROUP_SIZE:
+def form_groups(hosts: Iterable[WorkerGroup]) -> list[list[int]]:
+    """Returns worker indices. Those of a host stay together, since what they exchange crosses no link.
+
+    Only the cluster file counts, so a worker that comes and goes cannot make others change their connections.
+    """
+    site_groups = defaultdict[str, list[list[int]]](list)
+    indices = itertools.count()
+    for host in hosts:
+        groups = site_groups[host.site]
+        for first in range(0, host.count, MAX_GROUP_SIZE):
+            count = min(host.count - first, MAX_GROUP_SIZE)
+            if not groups or len(groups[-1]) + count > MAX_GROUP_SIZE:
                 groups.append([])
-            groups[-1] += chunk
+            groups[-1] += itertools.islice(indices, count)
     return [group for groups in site_groups.values() for group in groups]
 
 
@@ -53,18 +56,22 @@ class RelayGroups:
         await self._state.wait_for_job(key)
         if key not in self._groups:
             self._groups = {other: groups for other, groups in self._groups.items() if other in self._state.jobs}
-            groups = form_groups(self._list_members(key.round), self._service.config.worker_sites)
+            members = self._find_members(key.round)
+            groups = [
+                [members[index] for index in indices if index in members]
+                for indices in form_groups(self._service.config.document.workers)
+            ]
             self._groups[key] = {member.worker: group for group in groups for member in group}
         member = RelayMember(worker, call.peer.file_name, call.request.remote or "", request.port)
         self._registrations[worker] = _Registration(member, self._service.get_host(call), key.round)
         return self._groups[key].get(worker, [])
 
-    def _list_members(self, round_number: int) -> list[RelayMember]:
+    def _find_members(self, round_number: int) -> dict[int, RelayMember]:
         state = self._state
         assert state.uploads is not None
-        return [
-            replace(member, is_active=(worker, 0) in state.uploads.held)
+        return {
+            worker: replace(member, is_active=(worker, 0) in state.uploads.held)
             for worker, (member, host, registered_round) in self._registrations.items()
             if abs(round_number - registered_round) <= REGISTRATION_ROUND_COUNT
             and not self._service.roster.find_refusal(host, worker, state.revoked)
-        ]
+        }
