@@ -95,6 +95,14 @@ def test_only_aggregator_is_found_although_its_probes_get_a_small_share_of_its_l
     assert list_slow_names(ONE_PER_SITE, {"d1": 1e6}, get_factor=get_factor) == {"aggregator-d1"}
 
 
+@pytest.mark.xfail(strict=True, reason="no probe tells a host that sends slowly from a slow link out of its site")
+def test_only_aggregator_that_is_slow_only_outward_is_found():
+    def get_factor(target):
+        return 0.01 if target == "aggregator-d1" else 1
+
+    assert list_slow_names(ONE_PER_SITE, {}, get_factor=get_factor) == {"aggregator-d1"}
+
+
 def test_slow_link_that_does_not_delay_a_round_is_ignored():
     assert list_slow_names(TWO_PER_SITE, {"d2": 1e6}, Load(byte_count=100_000, round_seconds=1)) == set()
     assert list_slow_names(TWO_PER_SITE, {"d2": 10e6}, Load(LOAD.byte_count, round_seconds=600)) == set()
