@@ -17,6 +17,7 @@ from pullpush.storage.remote_files import RemoteLocation
 from tests.cli.commands import SCRIPT, run_pullpush, start_pullpush, wait_until
 from tests.inspection.commands import read_json, run_command
 from tests.inspection.histories import fork_history, read_files, read_records
+from tests.inspection.test_retention import start_run, train_rounds, wait_for_payloads
 from tests.server.test_repair import STORED_RUN
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="needs SeaweedFS; run `make seaweedfs`")
@@ -150,6 +151,14 @@ def test_archive_follows_a_run_through_an_outage_and_stores_its_revocations(stor
     assert f'host = "{host}"' in storage.client.cat_file(f"{url}/cluster.toml").decode().partition("[[revoked]]")[2]
     with Client(url) as client:
         assert client.get_revoked_workers() == {1}
+
+
+def test_rounds_that_the_replicas_have_deleted_are_read_from_the_url(url, tmp_path):
+    with start_run(tmp_path / "run") as (cluster, client):
+        train_rounds(cluster, 9)
+        client.archive(url, keep_rounds=1)
+        wait_for_payloads(cluster, [0, *range(4, 10)])
+        assert read_json("verify", cluster.config.path)["archive"] == url
 
 
 def test_run_starts_from_an_export_at_a_url_and_can_be_repeated(storage, url, tmp_path):

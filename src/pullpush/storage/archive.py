@@ -6,8 +6,12 @@ import contextlib
 import fcntl
 import itertools
 import logging
+import operator
 import os
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -31,8 +35,8 @@ from pullpush.protocol.records import (
 from pullpush.protocol.roster import Revocation, select_hosts, sort_revocations
 from pullpush.revocation_files import EARLIER_VERSION_PATTERNS, append_revoked_hosts
 from pullpush.storage.blocking_read import ReadRunner
-from pullpush.storage.sources import check_parent
-from pullpush.storage.store import TIMINGS_FILE_NAME, Store
+from pullpush.storage.sources import Source, check_parent
+from pullpush.storage.store import THREAD_COUNT, TIMINGS_FILE_NAME, Store
 
 if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
     from pullpush.storage.model_state import ModelState, Slicing
@@ -40,6 +44,8 @@ if TYPE_CHECKING:  # It loads Numba, which reading records does not need.
 INDEX_FILE_NAME = "archive.json"
 EVALUATIONS_FILE_NAME = "evaluations.jsonl"
 _REMEDY = "repeat `pullpush archive` to complete it"
+_WINDOW_BYTES = 128 * 2**20
+"""Of the aggregates that are being checked or written at once."""
 
 _logger = logging.getLogger(__name__)
 
@@ -94,14 +100,16 @@ def write_archive(
     archive then stays complete, at some round, if this call is interrupted.
     """
 
-    def copy_round(record: Record) -> None:
-        commit = record.commit
-        if commit.round:
-            payloads = run_read(lambda source: source.read_aggregate(slicing, commit))
-            store.write_aggregate(commit.round, commit.attempt, payloads)
-        for index in slicing.list_stored_parts(commit.round):
-            store.write_snapshot_part(commit, index, read_snapshot_part(commit, index))
+    def write_round(record: Record, payloads: list[Bytes], previous: Future[None] | None) -> None:
+        """Records are written in order, so an interrupted copy has every round up to its last."""
+        if payloads:
+            store.write_aggregate(record.round, record.commit.attempt, payloads)
+        if previous:
+            previous.result()
         store.write_record(record)
+
+    async def read_aggregate(commit: Commit, source: Source) -> list[Bytes]:
+        return await source.read_aggregate(slicing, commit)
 
     def read_snapshot_part(commit: Commit, index: int) -> list[Bytes]:
         try:
@@ -112,9 +120,22 @@ def write_archive(
             return replay_round(commit.round).get_snapshot_part(commit.round, index)
 
     def copy_rounds(rounds: Iterable[int]) -> None:
-        for record in (records[number] for number in rounds):
-            if not _is_round_intact(store, slicing, record):
-                copy_round(record)
+        """Later rounds are downloaded while earlier ones are written."""
+        selected = [records[number] for number in rounds]
+        aggregate_size = sum(map(slicing.get_aggregate_size, slicing.indices))
+        window = min(max(_WINDOW_BYTES // aggregate_size, 1), THREAD_COUNT)
+        pending = deque[Future[None]]()
+        with ThreadPoolExecutor(window) as pool:
+            is_intact = list(pool.map(partial(_is_round_intact, store, slicing), selected))
+            for record in itertools.compress(selected, map(operator.not_, is_intact)):
+                payloads = run_read(partial(read_aggregate, record.commit)) if record.round else []
+                for index in slicing.list_stored_parts(record.round):
+                    store.write_snapshot_part(record.commit, index, read_snapshot_part(record.commit, index))
+                pending.append(pool.submit(write_round, record, payloads, pending[-1] if pending else None))
+                if len(pending) > window:
+                    pending.popleft().result()
+            if pending:
+                pending[-1].result()
 
     if not copied_count:
         _check_destination(store, records)
