@@ -22,4 +22,18 @@ The disks are rented, and a night is 73 GB. `archive` wrote only to a directory,
 - **`--initial-model` downloads to a path that depends only on the URL.** A repeated `run` compares that path and its hash, so resumption needed no change.
 - **Parents are created only after a write has failed.** s3fs checks the bucket in `makedirs`, for which an upload-only user has no permission.
 
+## Overlapping the rounds
+
+`archive` was the slowest operation in `benchmarks.operations`: it checked, downloaded and wrote one round after another. It now checks and writes up to 16 rounds or 128 MiB at once, and still writes the records in order.
+
+| Seconds, three alternated runs | Before | After |
+|---|---|---|
+| 78 small rounds, with 50 ms added to each of the archive's file operations (simulated latency) | 17.9, 18.1, 17.9 | 9.1, 9.2, 8.9 |
+| The same command repeated | 21.1, 21.0, 21.0 | 5.3, 5.4, 5.3 |
+| 200 small rounds to SeaweedFS on loopback | 14.8, 16.2, 10.6 | 11.7, 9.9, 10.1 |
+| The same command repeated | 9.1, 9.1, 8.9 | 10.8, 11.3, 12.4 |
+| 20 rounds of 10 million parameters to SeaweedFS | 14.4, 11.9, 16.4 | 17.5, 15.0, 15.4 |
+
+All were measured on one machine, on two overloaded cores, so the last three rows are bound by the CPU and show no clear gain. The ordered records still cost two operations a round.
+
 [Retention](retention.md) deletes archived rounds from the replicas.
