@@ -21,6 +21,7 @@ anything is a `StateHolder`, and `CarriedState` is the union of their arrays.
 
 - **The state stays in place.** A worker never copies it unless `on_round_start` is set. For 25M parameters under SGD with momentum it is 401 MB. A copy takes 0.11 to 0.13 s, the hash 0.09 to 0.10 s and
   the safetensors bytes 0.53 to 0.58 s (CPU time, measured on one machine). The copy alone would be 1% of a 13 s round, and only it needs the training thread.
+  Since release 0.5.0 it is 300 MB, and an audited worker [copies none of it](memory-passes.md#release-050-fewer-arrays).
 - **The state precedes the pull-push step.** It holds the deviation and not the start, so the start follows from the committed model and cannot be forged separately.
 - **Unused arrays are left out.** After a refusal, the deviation and the residual are stale and will be dropped. Exporting them would give one state two hashes.
 - **A replay ends by the batch count,** not by the step count. A round can end in batches without a step, which still move BatchNorm's statistics, the scaler and the cursor.

@@ -53,3 +53,77 @@ An unreleased revision applied and hashed a sealed attempt's aggregate in other 
 
 A worker already needs 29 bytes per parameter beside its training, against a target of 18, and misses its CPU target. The gain also needs a download that ends before the commit, and that revision measured none on one machine.
 An audited worker cannot absorb early at all, since the commit scales its correction first. Look again once relays have shortened the download.
+
+## Release 0.5.0: fewer arrays
+
+### What the profile showed
+
+An audited worker spent 0.57 s of each round in two copies of 100 MB: the deviation and the momentum, for its state (measured on one loaded machine). The same copies into memory that is in use take 14 ms each.
+The rest was page faults, which a virtual machine makes expensive. I had expected the hash or the disk. So the rule is now that nothing of the model's size is allocated in a round, in memory or in a file.
+
+Memory had the same cause as time: six float32 arrays, where 18 bytes allow four.
+
+| Bytes per parameter (computed) | 0.4.0 | Now | How |
+|---|--:|--:|---|
+| The committed model and its velocity | 8 | 8 | |
+| The correction | 4 | 4 | Every step adds it, and `_foreach_add_` is slow across dtypes. |
+| The round's start | 4 | 0 | It is `model + factor * deviation`, and each kernel recomputes it. `start` still gives an array to a script that asks. |
+| The local model | 4 | 0 on a CPU, **4 with a GPU** | A parameter becomes a view of the flat array, which also saves two copies. |
+| The deviation | 0, and 4 audited | 2 | It has its own array, in bfloat16, so the state needs no copy of it. |
+| The residual | 4 | 2 | bfloat16 |
+| A copy of the optimizer's state | 4 audited | 0 | It is written from the live tensors during the upload. A GPU's still needs a copy on the host. |
+| The upload and the download | 1.5 | 0.9 at 3 bits | |
+| Total | 25.5, and 33.5 audited | 16.9 | |
+
+- **bfloat16 costs no accuracy that three seeds show.** Simulated on `mixture` with 20 workers and 100 x 100, seeds 0 to 2 gave 82.0, 81.2 and 80.1 before, and 81.9, 81.4 and 80.3 after.
+- **It did break the audit's check of the correction,** which a test caught. In a round whose spread is 0, the residual's rounding was 6.8 times the whole tolerance. The bound now has a term for it.
+- **Sharing is limited to what nothing can notice:** a contiguous float32 `nn.Parameter` whose storage has no other user, in a worker of one rank. A script that holds `parameter.detach()` would otherwise lose its alias.
+  `channels_last` weights are copied as before.
+- **A state is stored in two stages.** The optimizer's state and the residual are final once the update is encoded, so they are hashed and written while the worker waits. The correction and the deviation follow during the steps.
+  For that, the state's hash is one of per-array hashes, and the stored file has its header last. The sender puts the header first, so an auditor still reads safetensors. A deleted state's file is overwritten, since its pages are cached.
+
+### Results
+
+`python -m benchmarks.worker_cost round`: ResNet-50, one worker, an 8-bit download, TLS and fsync, measured on one quiet AMD EPYC machine and alternated three times. The worst run is in parentheses.
+These runs skipped the check of SGD's momentum, which was put back: see below.
+
+| | 0.4.0 | Now | Required |
+|---|--:|--:|--:|
+| CPU ms per round: the training thread | 200 (211) | 153 (155) | |
+| With the other threads | 276 (291) | **227** (229) | 200 |
+| Audited: the training thread | 289 (399) | 155 (156) | |
+| With the other threads | 628 (772) | 385 (387) | |
+| Bytes per parameter | 28.5 (29.2) | **25.8** (26.0) | 18 |
+| Audited | 36.8 (36.8) | **20.5** (20.5) | 18 |
+
+At this size, 3 of those bytes are imports, mostly Numba's. Up to 6 more are holes in glibc's heap, between the gradients that each step allocates: with `MALLOC_MMAP_THRESHOLD_=131072` on both sides and a 3-bit download, the figures are 19.2 and 18.9.
+An MLP of 120M parameters needs 18.2, and 17.2 audited, with the default allocator (one run each). The difference is the upload of the correction's copy.
+
+The changes were not timed one by one on a quiet machine. From profiles on a loaded one, in ms per round:
+
+| Change | Gain by itself |
+|---|--:|
+| No copies for an audit's state | 570 |
+| Half of the hashing and writing moved into the wait | 80, from the steps of a one-core worker |
+| The module shares the flat array | 45 |
+| bfloat16, and a start that is recomputed | 0 to -18: the kernels trade loads for arithmetic |
+| BatchNorm's step factors only for inputs that are not centered | 13 |
+| A layer's median by `np.sort` | about 9 |
+| The optimizer's finiteness during the upload | 15 of idle time, and no CPU time |
+
+Skipping that check for SGD was wrong. I reasoned that an infinite momentum reaches the weights, but a loop that clamps them keeps both as they are.
+
+### What stands in the way
+
+On this machine a pass costs 7 ms per 100 MB that it touches, and BLAKE3 32 ms with AVX2.
+
+| Pass | Arrays of 100 MB | Floor, ms | Measured alone, ms |
+|---|--:|--:|--:|
+| Subtract and encode | 3 | 21 | 38 |
+| Decode, drift correction and outer step | 4.5 | 32 | 52 |
+| Model hash | | 32 | 39 |
+| The next start | 2.5 | 18 | 16 |
+| TLS and HTTP, 45 MB with the correction's copies | | 50 | 74 |
+| Total | | 153 | 219 |
+
+The first four were timed on a loaded machine, so the total is within 1.5 times the floor. The floor is above the aim of 100 ms. Only the device can remove passes, and the hash must stay on the host.

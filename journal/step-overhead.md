@@ -56,3 +56,30 @@ Returning a bias's gradient from its layer cost 106 copies: the pass holds that 
 | The finiteness of the optimizer: two passes over each tensor per round | One sum. `isfinite` runs only if that overflows. |
 | `found_inf` of a fused optimizer under a `GradScaler` | **Remains.** The step count and the handling of stalls depend on it. |
 | A learning rate that is a tensor on the device | **Remains.** A cache by version would miss a write through `.data`, and scale the correction wrongly. |
+
+## Release 0.5.0
+
+Three more attempts to start a GPU failed, so **CUDA is still untested.** `python -m benchmarks.worker_cost step` is the probe above, now through `Worker`. Measured on one quiet AMD EPYC machine, alternated three times; the plain step takes 15 ms.
+
+| Added host time, ms | 0.4.0 | Now | Target |
+|---|--:|--:|--:|
+| In the step | 8.3, 8.1, 8.3 | 5.7, 5.4, 5.6 | |
+| Between steps | 1.6, 1.6, 1.6 | 1.3, 1.2, 1.3 | |
+| Total | 9.8 | **6.9** | 2.5 |
+| With the preconditioner | 10.9 | **7.8** | |
+
+The changes were timed only together:
+
+- A layer with torch's own `forward` and no hook goes straight to its handler. `Module.__call__` prefers `_compiled_call_impl`, which neither TorchScript nor Dynamo reads, and which a pickle drops. Overriding `forward` would have reached both compilers.
+- The autograd function is applied without its Python wrapper, and a joined layer has two inputs in place of four.
+- The eager layers' averages are views of one tensor, which saves a `cat` and two `_foreach` calls on 159 tensors. The plain form keeps separate tensors, because a compiler treats inputs that share memory as one.
+- The outlier filter sums groups of channels before its `index_add_`. On a CPU, the clip skips a multiplication by 1. The preconditioner uses `addmm_`.
+
+**The target is still missed, by a factor of 2.8, and I see no way to it in eager mode.** A profile has no large item left. Each layer pays for a Python autograd function in both directions, and for two `addcmul_`: about 4 ms in all.
+The clip, the correction and the preconditioner make about 430 small operator calls, which a GPU's `_foreach` kernels would mostly join. Native autograd needs no Python, but five more passes over the activations.
+`torch.compile` and CUDA graphs take the plain form, and run none of the layers' Python; that is the way for a host-bound step.
+
+Both waits remain, since any replacement needs CUDA code that could not be run:
+
+- `found_inf` could be read one step late, through an event, which would not drain the device's queue. The first of several skipped steps would then count as a step.
+- A step schedule computes a tensor learning rate on the device, and BatchNorm's coefficients need it on the host. The scheduler would have to run on a copy of the groups. A float, or a tensor on the CPU, causes no wait.
