@@ -3,7 +3,7 @@
 ## Problem
 
 The replicas store the rule's state with each round, so that a new leader commits the same bytes ([WRONG-21](bugs/wrong-21-older-filter-state.md)). At 161 tensors it has 35 KB for each worker, and 57 to 66 KB in an audited run.
-With 1,000 workers it made 71 MB leave the leader's site per round, and it took most of the 0.4 s from the seal to the stored round. At 4,096 audited workers it reached the limit of a message, 256 MiB.
+With 1,000 workers it made 71 MB leave the leader's site per round, and it took most of the 0.4 s from the seal to the stored round.
 
 ## Options
 
