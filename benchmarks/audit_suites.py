@@ -111,6 +111,7 @@ _SMALL_FLEET = _create_scenario("long-tail", 64, 200)
 _TINY_FLEET = _create_scenario("long-tail", 20, 100)
 _LONG_RUN = _TINY_FLEET | {"round_count": 1500}
 _NIGHT = _create_scenario("mixture", 40, 1900, local_steps=500)
+_PRECONDITIONED = _SMALL_FLEET | {"has_input_shape": True}
 _MINORITY = _create_scenario("mixture", 64, 200, exclusive_holder_count=4)
 _WARM_START = _MINORITY | {"round_count": 30, "local_steps": 500, "learning_rate": 0.01, "is_warm_start": True}
 _NO_PREVIOUS_ROUND = {"replays_previous_round": False}
@@ -160,6 +161,7 @@ SUITES = {
     | _list_attacks(_SMALL_FLEET, 0.0, ("split shift", "dead units", "flipped update", "flipped labels"))
     | _list_attacks(_SMALL_FLEET, 0.7),
     "1000-workers": {"no attack": _LARGE_FLEET} | _list_attacks(_LARGE_FLEET, 0.7),
+    "preconditioned": {"no attack": _PRECONDITIONED} | _list_attacks(_PRECONDITIONED, 0.7),
     "catalog": _list_catalog(),
     "honest": {
         "classes of 4 workers": _MINORITY,

@@ -25,8 +25,9 @@ class AuditOptions:
     fetch_duration: float = 0.2
     """Per audit: the part of the start-up and of the state's transfer during which the auditor is idle. Real
     audits take 1 to 3 s more than the steps of a round of 14 s."""
-    report_delay: float = 0.3
-    """The rest of those, such as 400 MB at 1 Gbit/s. The auditor can already replay its next audit."""
+    report_delay: float = 1.5
+    """The time for which an audit waits behind the auditor's previous one, while its state arrives. With it, the median
+    verdict on round r is in round r + 5, as with real auditors."""
     lost_audit_probability: float = 0.02
     outage_range: tuple[float, float] = (0.0, 0.0)
     """The part of the run in which all auditors are down."""

@@ -27,7 +27,7 @@ def test_workers_keep_every_state_that_is_picked_and_auditors_stay_within_their_
 @pytest.mark.parametrize("attack", [*FORGING_ATTACKS, "label-flip", "scaled-split-shift"])
 def test_forging_attackers_are_removed_and_honest_workers_are_not(attack):
     result = run_once(RUN | {"attack": attack, "strength": 2.0, "start_progress": 0.2})
-    # Round r is revealed after r + 1, and its replay and the repetition take 1.5 and 2.5 rounds.
+    # Round r is revealed after r + 1, and its replay and the repetition take 2.7 and 3.7 rounds.
     assert len(result["removal_delays"]) == 2
     assert min(result["removal_delays"]) >= 5
     assert result["honest_verdicts"].keys() <= {"passed", "none"}
