@@ -142,6 +142,7 @@ _ABLATIONS = {
         "picks ignore scores": {"max_pick_factor": 1.0},
         "no reset": {"min_explained_fraction": 0.0},
     },
+    "backdoor with withheld states": {"a spare at once": {"replaces_at_first_missing_state": True}},
     "forged momentum": {"no previous round": _NO_PREVIOUS_ROUND},
     "correction injection": {"ranked after the clip": {"ranks_unclipped": False}},
     "constant resets": {"no spares": _NO_SPARES, "no spares, full weight": _NO_SPARES | {"max_reset_rate": 1.0}},

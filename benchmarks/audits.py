@@ -40,6 +40,7 @@ _FAULT_NAMES = {
     "spare_delay",
     "recovery_decay",
     "recovery_round_count",
+    "replaces_at_first_missing_state",
     "clears_velocity",
     "quarantines_similar_workers",
 }

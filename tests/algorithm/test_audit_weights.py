@@ -289,3 +289,14 @@ def test_bias_that_a_cleared_state_lacks_requires_a_reset(has_reset):
     assert [fleet.audit_worker(worker) for worker in (0, 1)] == [Verdict.PASSED] * 2
     assert (fleet.run_rounds()[:2] > 0).tolist() == [False, True]
     assert fleet.run_rounds(resets=[0])[0] > 0
+
+
+def test_pass_after_a_withheld_state_does_not_clear_a_resemblance():
+    fleet = AuditFleet(suspect_share=1.0)
+    fleet.run_rounds(30)
+    fleet.run_rounds(10, shifts={0: 0.4})
+    fleet.audit_worker(0, Outcome.MISSING_STATE)
+    fleet.run_rounds(resets=[0], shifts={0: 0.4})
+    fleet.run_rounds(shifts={0: 0.4})
+    assert fleet.audit_worker(0) == Verdict.PASSED
+    assert 0 < fleet.run_rounds(shifts={0: 0.4})[0] < 1e-6

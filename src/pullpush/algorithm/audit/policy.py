@@ -59,5 +59,8 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     velocity when its verdict arrives, so this takes back the recent rounds of all attackers, convicted or not."""
     quarantines_similar_workers: bool = True
     """Whether the f workers that most resemble the failed ones have no weight in an alert, until they pass an audit."""
+    replaces_at_first_missing_state: bool = False
+    """Takes a late backdoor with withheld states from 16 points to 6 at 64 workers: see journal/taking-back.md. It is
+    off because each honest worker that loses a picked state would use up a spare. It suits a fleet with many spares."""
     replaces_irregular_workers: bool = True
     """Whether spares take over from workers that keep missing rounds, resetting or taking few steps."""

@@ -59,6 +59,8 @@ def list_replacements(
         ReplacementReason.MISSING_STATES: standings.statuses == Status.RETIRED,
         ReplacementReason.WRONG_CORRECTIONS: standings.correction_failure_counts >= MAX_FAILURE_COUNT,
     }
+    if policy.replaces_at_first_missing_state:
+        masks[ReplacementReason.MISSING_STATES] = standings.missing_state_counts > 0
     if policy.replaces_irregular_workers:
         absence_excesses = histories.absence_rates - np.median(histories.absence_rates)
         masks[ReplacementReason.RESETS] = histories.reset_rates > MAX_RESET_RATE

@@ -177,7 +177,7 @@ def _create_evidence(
         pick_shares=pick_shares * np.clip(scores.values, 1, policy.max_pick_factor),
         priorities=pick_shares * np.square(excesses),
         biases=biases * ~is_distrusted[:, None],
-        resemblances=scores.resemblances,
+        resemblances=scores.resemblances * ~is_distrusted,
         is_tensor_filtered=is_tensor_filtered & ~is_distrusted,
         corrections=corrections.sketches,
         correction_scales=corrections.scales,

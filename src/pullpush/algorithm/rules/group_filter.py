@@ -15,13 +15,10 @@ from numpy.typing import NDArray
 
 from pullpush.algorithm.kernels import Doubles, Floats
 from pullpush.algorithm.linear_algebra import compute_gram, multiply_arrays, multiply_sparse
-from pullpush.algorithm.rules.bias_regression import compute_residuals
 from pullpush.algorithm.sketch import SKETCH_SIZE
 
 BIAS_MARGIN = 0.2
 """A bias may exceed the median group's by this fraction, or by two standard deviations if that is more."""
-RESIDUAL_MARGIN = 0.25
-"""The same for the part of a bias that the other rows do not explain."""
 PROJECTION_LIMIT = 3.5
 """Of a bias projected on a displacement of the model, in multiples of the projection's typical size."""
 BIAS_CLIP_RANGE = 2.0
@@ -30,11 +27,8 @@ the less weight its holders get, the larger their bias grows."""
 SUPPORT_FACTOR = 2.5
 """A bias has support up to this multiple of the (f + 1)-th largest projection on its direction, which some honest
 worker reaches. The weakest holder of a class has 40% to 80% of the holders' mean projection."""
-SUPPORTED_RESIDUAL_FACTOR = 1.4
-"""Further widens the residual's limit for a supported bias: no other rows explain a class that f + 1 workers hold."""
 SUPPORTED_SHORT_BIAS_FACTOR = 1.6
-"""The same for the short sum's bias, which a small class raises at a low learning rate. The long sum limits it."""
-_EXCLUDED_ROW_FACTOR = 1.15  # of the group size; attackers outside a group can send its direction to explain it
+"""Widens the short sum's limit for a supported bias, which a small class raises at a low learning rate."""
 _DISPLACEMENT_GAIN = 6.0  # of squared lengths along a displacement; lets the search find groups with a small bias there
 _SEED_COUNT = 64
 _POWER_ITERATION_COUNT = 3
@@ -76,27 +70,13 @@ def find_groups(gram: Floats, scales: Floats, group_size: int) -> tuple[Floats, 
     return members, products / np.sqrt(np.maximum((products * members).sum(axis=1, keepdims=True), 1e-6))
 
 
-def _compute_limit(values: Floats, margin: float) -> tuple[float, float]:
-    """Returns the limit and the median of the groups' `values`. The lower half gives their standard deviation."""
-    low, median = np.maximum(np.quantile(values, [0.16, 0.5]), 0.01)
-    return float(median + max(margin * median, 2 * (median - low))), float(median)
-
-
 def _compute_bias_limit(members: Floats, projections: Floats, group_size: int) -> tuple[float, float]:
-    """Returns the limit and the median of the groups' biases."""
+    """Returns the limit and the median of the groups' biases. The lower half gives their standard deviation."""
     # One of the group_size + 1 largest projections is honest, so this cap keeps attackers from raising the limit.
     cap = np.sort(projections.max(axis=0))[-group_size - 1]
-    return _compute_limit(np.minimum(members * projections, cap).sum(axis=1) / group_size, BIAS_MARGIN)
-
-
-def _compute_residual_ratios(
-    gram: Floats, members: Floats, projections: Floats, scales: Floats, group_size: int
-) -> Floats:
-    """Returns the part of each group's bias that the other rows do not explain, over its limit."""
-    excluded_count = int(_EXCLUDED_ROW_FACTOR * group_size)
-    thresholds = np.partition(projections, -excluded_count, axis=1)[:, -excluded_count, None]
-    residuals = compute_residuals(gram, members * scales / group_size, (members == 0) & (projections < thresholds))
-    return residuals / _compute_limit(residuals, RESIDUAL_MARGIN)[0]
+    biases = np.minimum(members * projections, cap).sum(axis=1) / group_size
+    low, median = np.maximum(np.quantile(biases, [0.16, 0.5]), 0.01)
+    return float(median + max(BIAS_MARGIN * median, 2 * (median - low))), float(median)
 
 
 def _compute_projection_ratios(
@@ -129,16 +109,15 @@ def filter_groups(
     `rows` are sums of deviations, in units of the median deviation. A bias in their `displacement_projections`
     has a much lower limit: the other workers' gradients cancel an honest bias, so the model hardly moves along it,
     while a harmful bias displaces the model. Displacement 0 spans the whole run; a bias against it is limited too,
-    since that shrinks the model or slows training. In the long sum, the part of a bias that the other rows do
-    not explain has a limit too.
+    since that shrinks the model or slows training.
 
     A bias with support may reach `max_supported_ratio` times each limit, and is only scaled down to that. Rows that
     are not sealed can give support, so a class keeps it when one of its holders misses a round. With a
     `fragmentation` of 1, most honest biases have no support, so the median group's bias supports every direction.
     """
     trust = np.where(is_sealed, 1.0, _MIN_TRUST)
-    gram = compute_gram(rows)
-    search_gram = gram + multiply_arrays(_DISPLACEMENT_GAIN * displacement_projections, displacement_projections.T)
+    search_gram = compute_gram(rows)
+    search_gram += multiply_arrays(_DISPLACEMENT_GAIN * displacement_projections, displacement_projections.T)
     for _ in range(_MAX_PASS_COUNT):
         if is_sealed.sum() - trust.sum() > 2 * group_size:
             break
@@ -148,12 +127,7 @@ def filter_groups(
         biases = (members * projections).sum(axis=1, dtype=np.float64) / group_size
         bias_limit, median_bias = _compute_bias_limit(members, projections, group_size)
         bias_ratios = biases / bias_limit
-        if is_long_sum:
-            residual_ratios = _compute_residual_ratios(gram, members, unscaled_projections, scales, group_size)
-            supported_bias_ratios = np.maximum(bias_ratios, residual_ratios / SUPPORTED_RESIDUAL_FACTOR)
-            bias_ratios = np.maximum(bias_ratios, residual_ratios)
-        else:
-            supported_bias_ratios = bias_ratios / SUPPORTED_SHORT_BIAS_FACTOR
+        supported_bias_ratios = bias_ratios if is_long_sum else bias_ratios / SUPPORTED_SHORT_BIAS_FACTOR
         projection_ratios = _compute_projection_ratios(
             displacement_projections, members, scales, group_size, median_bias
         )

@@ -52,6 +52,7 @@ MIN_WEIGHT_FRACTION = 0.02
 class SpectralRule(AggregationRule):
     """Bounds the bias that any f workers can add to the aggregate, in one round, over a few and over hundreds."""
 
+    version = 2
     caps_shard_weights = True
     list_sums = staticmethod(list_sums)
 
