@@ -254,14 +254,17 @@ def test_attack_in_the_last_round_costs_at_most_two_points():
 
 
 @pytest.mark.parametrize(
-    "start_progress",
-    [0.545, pytest.param(0.25, marks=mark_known_issue("ACCURACY-50: a bias that changes before round 60 is accepted"))],
+    ("attack", "start_progress"),
+    [
+        ("flip-update", 0.545),
+        pytest.param("label-flip", 0.25, marks=mark_known_issue("ACCURACY-50: a change before round 60 is accepted")),
+    ],
 )
-def test_workers_with_sorted_shards_that_begin_to_reverse_updates_cost_little_more_than_their_absence(start_progress):
+def test_workers_with_sorted_shards_that_begin_to_attack_cost_little_more_than_their_absence(attack, start_progress):
     """ACCURACY-50. Each attacker shares its two classes with one honest worker, which must keep its weight."""
     options = SORTED_SHARDS | {"class_group_count": 10, "is_spread_out": True, "start_progress": start_progress}
     expected = measure_accuracy(attack="absent", **options)
-    assert measure_accuracy(attack="flip-update", **options) > expected - 2
+    assert measure_accuracy(attack=attack, **options) > expected - 2
 
 
 def test_shards_sorted_into_clusters_of_mixed_sizes_are_learned_as_under_the_mean():

@@ -28,5 +28,6 @@ The worst of those seeds ends 0.1 points below absence.
 Fleets with a shard above the cap are unprotected: with a quarter of the data in one attacker's shard, flipped labels cost 28 points more than absence in a simulation.
 In a simulated warm start, reversed updates from round 1 cost 9 points more than absence.
 
-**Tests.** `test_workers_with_sorted_shards_that_begin_to_reverse_updates_cost_little_more_than_their_absence`, whose early case is expected to fail, and
+**Tests.** `test_workers_with_sorted_shards_that_begin_to_attack_cost_little_more_than_their_absence`, whose early case is expected to fail, and
 `test_honest_worker_with_a_sorted_shard_is_not_taken_for_an_opponent_after_round_100`.
+With version 2 of the rule, early reversed updates cost only 0.8 more than absence on the test's seed, so the early case now flips labels, which costs 8.1. `benchmarks/tests/test_audits.py` guards both under the audited rule.
