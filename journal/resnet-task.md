@@ -38,7 +38,7 @@ I scaled the rate up with the batch, which was wrong: those runs would have show
 | AdamW, 0.003 / 0.2 | 88.2 (65.1) |
 
 About half of the gap remains with IID shards. Shorter rounds do not help, so it is not the drift of the local steps alone. The longest run fits 95% of the training set in place of 92%, and gains nothing on the test set.
-The baseline gains from a strong weight decay, and here that only lowers the training accuracy, perhaps because the committed statistics make a layer depend on its weights' scale. That explanation is untested. Augmentation is the next thing to try.
+The baseline gains from a strong weight decay, and here that only lowers the training accuracy, perhaps because the committed statistics make a layer depend on its weights' scale. That explanation is untested. [resnet-gap.md](resnet-gap.md) separates the causes.
 
 ## 256 workers
 
