@@ -23,14 +23,16 @@ SHORT_RUN = SMALL_FLEET | {"round_count": 100}
 _README_LOOP = {"has_input_shape": True}
 _SHORT_REGIME = {"round_count": 1500, "local_steps": 100}
 _NIGHT_REGIME = {"round_count": 1900}
-_SHORT_NIGHT = SMALL_FLEET | {"round_count": 150, "local_steps": 100}
+_SHORT_NIGHTS = SMALL_FLEET | {"round_count": 150, "local_steps": 100, "night_count": 4}
+_EIGHT_BITS = {"download_bits": 8}
+"""The default when these rows were measured. 3 bits differ by -0.03 +- 0.04 points: see journal/compression.md."""
 _RESNET = {"task": "resnet", "round_count": 200, "local_steps": 20}
 _PLAIN_AVERAGE = {"is_peer": True, "outer_rate": 1, "outer_momentum": 0}
 
 TARGET_BASELINE = SMALL_FLEET | {"round_count": 30, "local_steps": 500} | _create_baseline(0.4, 2e-4)
 """Time to accuracy ends at one point below this run."""
 METHODS = {
-    "pullpush": _README_LOOP,
+    "pullpush": _README_LOOP | _EIGHT_BITS,
     "diloco": {"is_peer": True, "outer_rate": 1.3, "outer_momentum": 0.9},
     "averaging": _PLAIN_AVERAGE,
 }
@@ -66,11 +68,19 @@ LADDERS = {key: _list_ladder_runs(*key, *value) for key, value in _LADDERS.items
 SUITES = {
     "custom": {"pullpush": _README_LOOP},
     "short": _compare("mixture", {}, _create_baseline(0.2, 1e-4), _SHORT_REGIME)
-    | _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4), _SHORT_REGIME)
-    | _compare("cnn", {"task": "cnn"}, _create_baseline(0.6, 5e-5), _SHORT_REGIME | _set_rates(0.03, 1e-4)),
+    | _compare("long-tail", {"task": "long-tail"}, _create_baseline(0.3, 1e-4), _SHORT_REGIME | _EIGHT_BITS)
+    | _compare(
+        "cnn", {"task": "cnn"}, _create_baseline(0.6, 5e-5), _SHORT_REGIME | _EIGHT_BITS | _set_rates(0.03, 1e-4)
+    ),
     "night": _compare("mixture", _NIGHT_REGIME, _create_baseline(0.05, 1e-4), {})
     | _compare("long-tail", _NIGHT_REGIME | {"task": "long-tail"}, _create_baseline(0.07, 1e-4), {})
     | _compare("cnn", _NIGHT_REGIME | {"task": "cnn"}, _create_baseline(0.1, 1.5e-4), {}),
+    "warm-starts": _compare("mixture", _SHORT_NIGHTS, _create_baseline(0.4, 2e-4), _set_rates(0.07, 2e-4))
+    | _compare("cnn", _SHORT_NIGHTS | {"task": "cnn"}, _create_baseline(0.6, 1.5e-4), _set_rates(0.04, 2e-4)),
+    "push": apply_scenario(
+        LADDERS["pullpush", "skewed", 100][1],
+        {"defaults": {}, "no push": {"push": 0}, "no offset": {"pull": 1, "push": 0}, "push 0.3": {"push": 0.3}},
+    ),
     "resnet": _compare("SGD", _RESNET, _create_baseline(0.1, 1.5e-2) | {"round_count": 100}, {}),
     "resnet-adamw": _compare(
         "AdamW", _RESNET | {"optimizer": "adamw"}, _create_baseline(0.02, 0.5), _set_rates(0.003, 0.2)
