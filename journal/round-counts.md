@@ -32,7 +32,25 @@ Several of the best points, ours and the peers', are at the edge of their grids.
 
 ## Counts
 
-COUNTS
+Means of seeds 70 and 71. Averaging, and DiLoCo on skewed shards at H = 500, have seed 70 alone.
+
+| method | data | H | rounds | gap by run length |
+| --- | --- | --- | --- | --- |
+| pullpush | skewed | 50 | 243 | 200: 1.26; 400: 0.35 |
+| pullpush | skewed | 100 | 154 | 125: 1.34; 250: 0.23 |
+| pullpush | skewed | 500 | 104 | 60: 1.66; 120: 0.83 |
+| diloco | skewed | 50 | 321 | 250: 1.33; 500: 0.41 |
+| diloco | skewed | 100 | 233 | 175: 1.38; 350: 0.45 |
+| diloco | skewed | 500 | >250 | 125: 1.51; 250: 1.16 |
+| averaging | skewed | 100 | >1500 | 1500: 1.16 |
+| pullpush | shuffled | 50 | 165 | 140: 1.29; 280: 0.08 |
+| pullpush | shuffled | 100 | 100 | 80: 1.43; 160: 0.07 |
+| pullpush | shuffled | 500 | 43 | 30: 1.94; 60: 0.16 |
+| diloco | shuffled | 50 | 201 | 140: 2.04; 280: 0.05 |
+| diloco | shuffled | 100 | 115 | 80: 1.92; 160: 0.14 |
+| diloco | shuffled | 500 | 36 | 30: 1.35; 60: 0.05 |
+| averaging | shuffled | 100 | >500 | 250: 1.53; 500: 1.08 |
+| averaging | shuffled | 500 | >75 | 75: 2.38 |
 
 I expected twice DiLoCo's rounds under skew. With our loss and a tuned outer step it needs 1.3 to 1.5 times as many at 50 and 100 steps, and on shuffled data about as many as we do. So a factor of 2 must come mostly from the round time.
 The gap falls by about a point per doubling of the length, so 0.2 points of noise are 15% of a count.
