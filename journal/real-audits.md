@@ -25,7 +25,8 @@ The first script now replays, and the second is refused before round 1.
 
 ## Attackers
 
-docs/robustness.md has the table. Three things went wrong on the way to it.
+Release 0.4.0 ran 64 workers on seed 70, with 6 attackers from round 1 and 4% of the contributions audited. The fault-free run reached 78.6%, `shift` 79.0, `label-flip` 78.6, `backdoor` 78.3, `forged-state` 78.4 and `withheld-state` 78.2.
+Three things went wrong on the way.
 
 - **The demo's auditors replay a third of all contributions,** ten times a fleet's rate, because 64 workers share the cores on which two auditors run at full speed. Giving the auditors the workers' niceness left 23%, since stragglers
   sleep and the cores are partly idle. Pausing the auditors for 88% of every 1.5 s gives 4%. The last conviction then moves from round 5 to 7 to round 13 to 19.
@@ -34,7 +35,33 @@ docs/robustness.md has the table. Three things went wrong on the way to it.
 
 `selective-silence` and `constant-resets` replay exactly, and spares replace them. The benchmark sets `run.takeover_seconds` to 10, since its whole run takes three minutes.
 
-**Not run:** a second seed, late attacks, attackers that evade the picks, a model with BatchNorm, and more than one machine.
+## Late and evasive attackers
+
+These accuracies were measured on one machine, with real processes and one seed: 64 workers, 6 attackers, 6 spares, and 60 rounds of 50 steps on `mlp`. Two auditors, paced like a fleet's, audit 2% of the contributions. The fault-free run reaches 80.1%.
+
+| Attack | From round | Accuracy | Attackers |
+|---|--:|--:|---|
+| `label-flip` | 30 | 79.7 | 6 convicted by round 48 |
+| `shift`, in one round of five | 15 | 79.7 | 6 convicted by round 48 |
+| `backdoor`, paused while under suspicion | 30 | 79.4 | 5 convicted by round 56, and the last without weight |
+| `backdoor`, withholding its states | 42 | 79.6 | no verdict before the end |
+| `flip-update`, withholding its states | 30 | 79.5 | 6 suspended by round 60 |
+| `forged-state` | 30 | 79.5 | 6 replaced in round 40 |
+| `selective-silence` | 1 | 80.1 | 6 replaced by round 29 |
+| `constant-resets` | 1 | 80.0 | 6 replaced in round 8 |
+
+The two backdoors succeed on 2.1% and 5.8% of the samples, against 3.2% for the fault-free model. `python -m benchmarks.real_attacks DIRECTORY none backdoor+silent@42 -- --workers 64 --rounds 60 --local-steps 50 --seed 71` runs a row.
+
+- **Pausing the auditors does not fix their rate.** On a loaded machine the same pauses gave 6% and 14% of the contributions, since the workers have a lower priority. Now a replayed round keeps its slot for as long as a round of the run takes, whatever the load.
+- **A verdict takes 4 to 7 rounds** (the medians of these runs, from the audited round to the record), where the simulator had assumed 3. An auditor takes its next audit as soon as a replay starts, so each pick first waits for a whole audit, often of two rounds.
+  Taking it only seconds before the replay's expected end should save one or two rounds, and would lose the overlap whenever a replay ends early. That was not tried.
+- **Silence is the best evasion.** Two timeouts of 30 s and the queue took 24 rounds of about 4 s until a verdict, against 5 to 7 until a first mismatch. Rounds of 13 s and ResNet-50's timeout of 90 s have nearly the same ratio. The hold limited the harm meanwhile.
+- The `forged-state` attackers diverged and reset in every round, so spares replaced them before a second replay could convict them.
+- The first row that ran, the withholding backdoor, and the fault-free run still repeated each mismatch locally. Neither had one.
+
+On `cnn`, with 20 workers and 80 rounds, two attackers that forged BatchNorm's anchors ended at 71.3% against 71.8%. That was before [the answers to them](worker-choices.md).
+
+**Not run:** `cnn` at 64 workers, which takes over 10 minutes a run on four cores; a second seed of this table; a real forgery of Adam's moments; and more than one machine.
 
 ## Choices for the operator
 

@@ -11,7 +11,7 @@ A reader who had not written the audits went through every field that a worker s
 | The environment of another site's auditor, or one that an auditor had before an upgrade | It was sealed, and no auditor could replay it. Only the hold remained. | Real, two sites with other thread counts: an attacker had weight in 22 of 30 rounds, and got none of 97 audits. Now it has weight in none. | A claim must be that of a current auditor of the worker's own site. |
 | To withhold the one state that follows a forgery | It lost one of its two lives, and went on from the forged state, whose rounds all pass | Real, `cnn`, 20 workers: two attackers were suspended once, passed every later audit, and cost 0.5 points | A missing state forces a reset. |
 | A wrong correction, on purpose | The verdict voided all of its other audits, so it could strike while it delayed that verdict. Without spares it had any number of lives. | Reading | The verdict keeps the pins, and the second one is final. |
-| To answer a request with silence | It kept its weight for two timeouts and an audit: 230 s, or 18 rounds, for ResNet-50 (computed) | Mock | It has no weight from the first timeout, if the auditor has received a later audit's state meanwhile. |
+| To answer a request with silence | It kept its weight for two timeouts and an audit: 230 s, or 18 rounds, for a state of 400 MB (computed) | Mock | It has no weight from the first timeout, if the auditor has received a later audit's state meanwhile. |
 | A state that refers to one array many times | Each reference was a copy: 1 MB of JSON and an array of 100 MB ask for 2 TB (computed) | Real replay: 1,000 references loaded | Each array is decoded once, and the JSON is limited to 32 MiB. |
 | A state that makes the replay endless | Four timeouts of an auditor's slot for each life: 50 rounds at 13 s (computed) | Real replay | A timeout is not repeated within one audit, which halves that. |
 | A state that makes two replays differ | The audit was `lost`, which never counts. No such state was found. | Reading | Two different digests count as a missing state. |
