@@ -96,6 +96,19 @@ These runs skipped the check of SGD's momentum, which was put back: see below.
 | Bytes per parameter | 28.5 (29.2) | **25.8** (26.0) | 18 |
 | Audited | 36.8 (36.8) | **20.5** (20.5) | 18 |
 
+The final code with a 3-bit download, on another machine whose cores were less steady, alternated three times:
+
+| | 0.4.0 | Now | Required |
+|---|--:|--:|--:|
+| CPU ms per round: the training thread; all threads | 238; 297 (304) | 182; **237** (248) | 200 |
+| Audited | 302; 653 (678) | 200; 412 (423) | |
+| With the preconditioner, on 32 x 32 images: all threads | 1,767 (1,828) | **1,624** (1,717) | 200 |
+| Bytes per parameter | 28.3 (29.2) | **20.1** (20.4) | 18 |
+| Audited | 35.5 (36.0) | **19.7** (19.8) | 18 |
+
+**The preconditioner's measurement is by far the largest item for a worker that has it,** and it is idle time: a forward pass of 128 samples, and three QR decompositions for each of 54 layers. It runs on the model's device, so a GPU's figure will differ.
+It cannot move into the wait, since it needs the committed model. Reusing the bases for several rounds would put them into the carried state, and a restarted worker would need the others' bases; that was not built.
+
 At this size, 3 of those bytes are imports, mostly Numba's. Up to 6 more are holes in glibc's heap, between the gradients that each step allocates: with `MALLOC_MMAP_THRESHOLD_=131072` on both sides and a 3-bit download, the figures are 19.2 and 18.9.
 An MLP of 120M parameters needs 18.2, and 17.2 audited, with the default allocator (one run each). The difference is the upload of the correction's copy.
 
