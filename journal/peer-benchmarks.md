@@ -133,3 +133,97 @@ no drift correction and no pull-push.
 The measured time-to-accuracy rows are of d0335f4. At 3a1352c, with a rate of 0.03, pullpush took 7 rounds and 110 s, and on Flower's
 machines 14.6 s a round with 48 workers and 3.5 s with 256 smaller ones. Lowering the drift decay to 0.94 took the longer job from
 37, 48 and 42 rounds to 43, 49 and 42 (simulated).
+
+## The comparison of release 0.1.0
+
+### Method
+
+Figures are measured on real machines, one run each, unless marked. The machines, links and stragglers are those of
+[the reference benchmark of that release](round-time.md#release-010-on-separate-machines): four sites, 25M parameters, 13 s of compute. Machine
+speed varies between runs, and pullpush's round times are from another set of machines of the same type. Flower and gloo run
+without TLS.
+
+- "With a deadline" means that a worker stops after 13.4 s and sends the steps that it has. The benchmark adds this to
+  the training loop.
+- "gloo by site" sums inside each site and then across sites, in fp16. "Flat ring" is one fp16 all-reduce with ranks
+  ordered by site, as in PyTorch's periodic averager.
+- hivemind runs with two patches: a working 8-bit decoder, and a longer socket backlog.
+
+### 256 workers
+
+| System | Rounds | Round, s | Committed steps/s | pullpush's factor |
+|---|--:|--:|--:|--:|
+| pullpush | 8 | 15.0 | 7,746 | |
+| gloo by site | 1-3 | 41.6 | 3,079 | 2.5 |
+| gloo by site, with a deadline | 1-3 | 16.8 | 6,814 | 1.1 |
+| gloo flat ring, with a deadline | 1 | 56.6 | 2,042 | 3.8 |
+| gloo flat ring (computed from the row above) | | 82 | 1,560 | 5.0 |
+| hivemind, 8 bits, with a deadline; chunk timeout 12 s | 2 | 29.7 | 3,928 | 2.0 |
+| The same, chunk timeout 5 s | 2 | 21.7 | 5,385 | 1.4 |
+| pullpush, no stragglers | 3 | 15.1 | 8,500 | |
+| gloo by site, no stragglers | 1-3 | 16.3 | 7,852 | 1.08 |
+
+At this size hivemind loses some streams in every round, and waits for them until its chunk timeout. With 12 s, 5% of
+the workers end a round with an average that is over 10% wrong; with 5 s, 37% do. These rounds count as committed. With no
+timeout, its default, no round finished.
+
+### Flower
+
+Flower's one server needs 0.5 GB per worker, so 60 is about the most that a 32 GiB machine holds. The last row scales
+the model and the compute time alike to fit 256 workers. There are 8 worker machines, and pullpush has 8 servers. Its
+15.0 s is measured with 64 workers. Its 3.5 s is of an earlier version, and was not measured again.
+
+| Workload | Strategy | Flower's round, s | pullpush's round, s | Factor in rounds per hour |
+|---|---|--:|--:|--:|
+| 48 workers | FedAvg | 72.8 | 15.0 | 4.9 |
+| 48 workers | FedTrimmedAvg | 101.7 | 15.0 | 6.8 |
+| 60 workers | FedAvg | 107.8 (one round) | 15.0 | 7.2 |
+| 256 workers, 4M parameters, 2.08 s of compute | FedAvg | 53.6 | 3.5 | 15 |
+
+### Time to accuracy
+
+48 workers really train the `mixture` task, with seed 10, the same batches and a schedule of 10 rounds. The model is padded
+to 25M parameters, and the steps are slowed to 13 s a round. The peers use pullpush's adjusted loss, and outer momentum
+tuned for this job on another seed; plain FedAvg ends 11 points lower (simulated). pullpush's time includes joining.
+All rows were measured with an earlier version of the adjusted loss and of pullpush's defaults. With the present ones, pullpush
+also needs 7 rounds (simulated; 8 with seeds 11 and 12).
+
+| System | Rounds to 70% | Seconds to 70% | pullpush's factor |
+|---|--:|--:|--:|
+| pullpush | 7 | 114 | |
+| gloo by site, with a deadline | 7 | 116 | 1.02 |
+| hivemind, fp16, with a deadline | 8 | 162 | 1.4 |
+| gloo by site | 7 | 287 | 2.5 |
+| Flower FedAvg | 7 | 549 | 4.8 |
+
+hivemind's first round took 45 s and its others 16.7 s. It was at 69.4% after round 7.
+
+```sh
+python -m benchmarks.training_run prepare --directory run --rounds 10 --compute-seconds 13 --parameters 25000000 \
+    --learning-rate 0.04
+python -m benchmarks.peers flower-fedavg --hosts ... --host ... --dedicated-first-host --workers 48 --seed 10 --train \
+    --rounds 10 --warmup-rounds 0 --target-accuracy 70 --adjusted-loss --learning-rate 0.04 --outer-rate 1.6 --outer-momentum 0.6
+```
+
+`python -m benchmarks.training_run --help` gives the steps around `prepare`.
+
+#### A longer job
+
+In 100 rounds, drift correction also saves rounds. The round counts are simulated (48 workers, seeds 10
+to 12, learning rate 0.02; the peers with outer rate 1.3 and momentum 0.9). The times are computed: the mean count times the
+median round measured above.
+
+| System | Rounds to 85% | Round, s | Minutes to 85% | pullpush's factor |
+|---|---|--:|--:|--:|
+| pullpush | 43, 49, 42 | 15.0 | 11.2 | |
+| gloo by site, with a deadline | 59, 72, 65 | 16.5 | 18.0 | 1.6 |
+| hivemind, fp16, with a deadline | 59, 72, 65 | 16.8 | 18.3 | 1.6 |
+| gloo by site | 54, 66, 61 | 40.9 | 41.1 | 3.7 |
+| Flower FedAvg | 54, 66, 61 | 72.8 | 73.2 | 6.6 |
+
+Drift correction would work over any of these transports; none of the peers' runs has it.
+
+## gloo on one-core workers
+
+On the fleet of [where-the-time-goes](where-the-time-goes.md), "gloo by site" in fp16 took 7.4, 8.6, 7.9, 7.8 and 10.4 s for rounds with a deadline of 2.5 s, so 5.4 s of each round is its exchange. On the machines above, where eight workers share a host and its loopback, it took 3.4 s.
+The manual gives the ratio for both, since the one core also carries the tunnels, and gloo sends about eight times our bytes through it.

@@ -261,3 +261,133 @@ it was 1.73, 1.46 and 1.61 s on 744cd1b, and 1.57, 1.57 and 1.45 s now. But the 
 **The target of 0.6 s is missed by a factor of 2.4.** A small slice costs an aggregator about 1.3 ms in two requests, so slices that only spread the owners now need 65,536 values for each worker of a site.
 What remains is serial: 0.5 s until the last of an aggregator's 250 uploads, 0.36 s in the rule, and 0.35 s to store, mostly the rule's state of 36 MB. That state also makes 71 MB leave the leader's site.
 It stays on the commit path, for the reasons in audit-leader.md.
+
+## Release 0.1.0 on separate machines
+
+### Targets
+
+| Figure | Required | Aim | Measured | Aim met |
+|---|---|---|---|---|
+| Utilization at 13 s of compute | 75% | 85% | 86.5% | Yes |
+| Utilization at 44 s | 90% | 95% | 94.9% | **No** |
+| Sync time, median / p99, all workers finishing together | 5 / 10 s | 2 / 4 s, or 1.3x the floor | 2.3 / 2.9 s; 1.6x the floor | **No** (median) |
+| Bytes out of one site per round | 60 MB | 30 MB | 47 MB; 55 MB with 512 workers | **No** |
+| Round time of 512 workers against 256 | 1.25x | 1.1x | 1.05x | Yes |
+| Sync time of 1,000 small workers, on 8 machines / on one | 2 s | 0.5 s | 1.0 / 0.56 s | **No** |
+| An aggregator's memory | 1.5x what it holds + 200 MB, here 356 MB | | 290 to 336 MB | |
+| The worker API's [overhead per step](../docs/training-script.md#overhead), ResNet-50 | 3% | 1% | 5% on a CPU, most of it in BatchNorm | No |
+
+Two requirements are **missed** outside the reference benchmark. A site's traffic grows with the worker count, and would pass
+60 MB at about 700 workers (extrapolated). An aggregator exceeds its memory limit under `rule = "median"`, and by 1 MB with
+1,000 small workers on one machine. [peer-benchmarks.md](peer-benchmarks.md) has the targets against other systems.
+
+### The reference benchmark
+
+256 worker processes with 25M parameters, in four sites. Each site has 8 server machines (4 cores) and 8 worker machines
+(8 cores, 8 workers each). Each pair of sites has 1 Gbit/s and a round trip of 30 to 80 ms. The machines are AMD EPYC
+virtual machines with 60,000-byte packets and BBR. Local steps are a delay, with 15% stragglers at up to 3x the median.
+Everything else is the real path, with the default settings, TLS and fsync: each worker encodes its own update, uploads it,
+applies the commit and verifies the hash. Q is 142 of 256.
+
+```
+python -m benchmarks.sync_round plan --directory run --workers 256 --server-hosts a=... --worker-hosts a=...
+```
+
+`python -m benchmarks.sync_round --help` gives the other steps. Unless marked, figures are measured on real machines, in one
+run after two warm-up rounds. With few rounds, p99 is close to the maximum. The machines' speed varies: between two
+identical runs, sync time has differed by 1.4 s and utilization by 3.6 points.
+
+| Workload | Rounds | Round, s | Utilization | Sync median / p99, s | Steps | Accepted |
+|---|--:|--:|--:|--:|--:|--:|
+| 13 s of compute | 8 | 15.0 | 86.5% | 1.7 / 1.8 | 454 | 99.8% |
+| 44 s of compute | 3 | 46.3 | 94.9% | 1.7 / 1.7 | 454 | 100% |
+| 13 s, no stragglers | 3 | 15.1 | 86.3% | 1.8 / 1.9 | 500 | 100% |
+| 13 s, 512 workers, 64 servers | 5 | 15.8 | 82.1% | 2.5 / 2.5 | 456 | 99.9% |
+| All workers finish together; three runs | 10 each | | | 2.6 / 3.1, 2.3 / 2.9, 2.2 / 2.4 | 500 | 100% |
+| The same with 1,000 workers and 14,000 parameters, on 8 machines and 4 servers | 10 | | | 1.0 / 1.2 | 500 | 100% |
+
+Measured on one 32-core machine, the median and range of three runs:
+
+| `python -m benchmarks.sync_round local --together --compute-seconds 2 --deadline-seconds 30` with | Sync time, s |
+|---|--:|
+| `--workers 32 --rounds 6` | 1.57 (1.51 to 1.59) |
+| `--workers 1000 --parameters 14000 --tensors 10 --rounds 10` | 0.56 (0.53 to 0.62) |
+
+With 1,000 workers, the rule takes 0.23 s of that, on one core; a third or more of it inverts a workers x workers matrix.
+
+#### Where the time goes
+
+Plain TCP (`python -m benchmarks.link_rates`), with all machines of a site sending at once, carries 1.2 to 3.2 Gbit/s out
+of a worker machine (median 2.1) and 1.3 to 2.8 out of a server (median 1.8). A site link carries 0.89 Gbit/s.
+The phases are those of the three runs in which all workers finish together.
+
+| Phase | Measured, s | Floor, s | Bound by |
+|---|--:|--:|---|
+| Encode and upload, until the last worker has delivered (the median one: 0.45 s) | 0.94 | 0.40 | 104 MB out of each worker machine |
+| Receipts, weighing (0.03 s) and the order to sum | 0.11 | 0.12 | Three one-way trips to the first summed segment |
+| Sum and exchange; replicas derive, hash and fsync | 0.77 | hidden | Overlaps the download |
+| Commit in etcd and on the replicas; announce it | 0.16 | hidden | Overlaps the download |
+| The download; apply and verify | 0.29 after the commit | 0.91 | 203 MB out of each aggregator |
+| Total | 2.27 | 1.43 | |
+
+The floors use the median rates. A round waits for its slowest machines, whose rates give 2.1 s. CPU and disk are not
+the limit: an aggregator uses at most 1.7 s of CPU per round on 4 cores, and a replica writes 38 MB.
+
+#### Traffic and memory
+
+By the kernel's counters on every machine, 41 to 47 MB leave a site per round, and 49 to 55 MB with 512 workers. The leader's
+site sends the most. 38 MB are the site sums and the aggregate; the rest is sketches, buffers and the filter's state, which
+grow with the worker count. While one site owns no slice because its sums arrive late, another sends up to 12 MB more
+(computed from the rounds' plans).
+
+| Process (`sync_round usage`; all servers of the six 256-worker runs above) | Peak resident memory |
+|---|--:|
+| Aggregator, which holds 104 MB | 290 to 336 MB |
+| Replica | 613 to 631 MB |
+| Leader, while it reads the initial model | 382 to 393 MB |
+| Standby coordinator | 180 to 190 MB |
+
+| Aggregator in another case | Holds, MB | Limit, MB | Peak, MB |
+|---|--:|--:|--:|
+| 512 workers | 104 | 356 | 328 |
+| The same, one per site that also has the buffers | 130 | 395 | 367 |
+| Standing in for a lost one | 208 | 512 | 413 |
+| One per site | 845 | 1,467 | 1,094 |
+| 1,000 small workers, on 8 machines / on one | 2 | 203 | 201 / **204** |
+| `rule = "median"`, where all 256 workers connect to it | 104 | 356 | **406** |
+| The same, the one that also has the buffers | 155 | 433 | **484** |
+
+If SciPy is installed, Numba imports it, which adds 19 MB to each server.
+
+#### Uneven conditions
+
+13 s of compute, 5 rounds each. 64 workers run on 2 + 2 machines a site, which is the reference's load per machine. The rows
+ran in this order on the same machines, and one site's became slower along the way. Compare with the nearer control.
+
+| Condition | Round, s | Utilization | Sync median, s | Accepted |
+|---|--:|--:|--:|--:|
+| Control: equal sites | 15.0 | 85.3% | 2.3 | 99.7% |
+| One site computes 3x slower (`--slow-site`); its workers take 171 steps | 15.7 | 83.2% | 2.3 | 99.4% |
+| 16 of the 64 workers join at once (`--join-after-seconds 72`); their absence counts | 15.2 | 73.9% | 2.4 | 93% |
+| Sites of 32, 16, 8 and 8 workers, so twice the load per machine in the first | 16.9 | 75.8% | 4.5 | 99.7% |
+| One site's machines lose 2% of the packets that they send | 15.4 | 81.7% | 3.8 | 100% |
+| One site's links have 100 Mbit/s | 15.5 | 81.9% | 3.6 | 100% |
+| Control: equal sites | 15.5 | 81.7% | 3.6 | 100% |
+
+The joiners fetched a snapshot and three rounds in 3.1 to 6.3 s, the longest in the site without a replica, and one round
+took 17.8 s. A site with slow links stops owning slices, but every round still waits for its sum: P bytes over its links
+together. Here that added 0.2 s to the exchange. Give a larger site more aggregators.
+
+With 256 workers finishing together, an aggregator that froze for 5 s at the peak of the upload took that round's sync time
+from 2.1 to 4.5 s, and during the download to 3.5 s. Every round kept all 256 contributors.
+
+#### Aggregator count
+
+256 workers finishing together.
+
+| Aggregators per site | 1 | 2 | 4 | 8 | 8, site-unaware (`rule = "median"`) |
+|---|--:|--:|--:|--:|--:|
+| Sync time, median, s | 7.6 | 3.0 and 4.9 | 2.9 | 2.3 | 5.2 |
+| Rounds | 2 | 2 | 3 | 30 | 2 |
+
+The site-unaware path sends 660 MB out of each site (computed from the rounds' plans).

@@ -74,3 +74,60 @@ So the workers mostly wait, and the first change is to the coordination: every w
 
 The [relay](download-relay.md), [staggered stops](staggered-stops.md), 3-bit downloads and a shorter commit path were each measured on one machine, which has no latency and no separate links.
 What does the same fleet wait for now, does the relay pay with eight aggregators, what does a frozen leader cost, and what is gloo's round time on these machines?
+
+## After the relay, staggered stops and 3 bits
+
+The fleet and the method are the same, on other machines of that type, at 554e6eb. Each row is one run, after five rounds of warm-up.
+
+**The limit** falls with the bytes. A worker encodes for 0.06 s and uploads 13.2 MB in 0.05 s. Staggered uploads keep an aggregator's link busy for `U = 0.43 x 8 / A` seconds, of which the mean worker waits half.
+Four one-way trips take 0.16 s, a relayed download of 9.9 MB 0.08 s (0.16 s with two aggregators), the commit's two round trips and its announcement 0.13 s, and the outer step 0.06 s.
+
+| Aggregators a site | Round, s | Utilization | Mean idle time, s | The limit, s | Ratio | MB out of the leader's site |
+|---|--:|--:|--:|--:|--:|--:|
+| 8 | 14.7 | 81% | 2.2 (1.7 to 2.8) | 0.54 + 0.22 = 0.76 | 2.9 | 49 |
+| 8, with no relay | 14.6 | 81% | 1.95 (1.8 to 2.1) | 0.46 + 0.22 + 0.33 = 1.01 | 1.9 | 47 |
+| 2 | 14.9 | 77% | 2.8 (2.6 to 3.0) | 0.62 + 0.87 = 1.49 | 1.9 | 60 |
+| 8, at H = 100 | 4.3 | | 1.8 (1.7 to 2.0) | 0.76 | 2.4 | 30 |
+
+With eight aggregators a site:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.23 | 0.35 |  |  |  |  |  |
+| Update encoded | 0.10 | 0.32 | 0.52 | 0.06 | 0.03 | 0.00 | 0.00 | 0.01 |
+| Upload acknowledged | 0.27 | 0.49 | 0.63 | 0.09 | 0.04 | 0.00 | 0.01 | 0.01 |
+| Seal announced | 0.71 | 0.73 | 0.75 | 0.11 | 0.06 | 0.01 | 0.00 | 0.29 |
+| Commit announced | 1.98 | 2.01 | 2.04 | 0.08 | 0.20 | 0.00 | 0.16 | 0.87 |
+| Model verified | 2.05 | 2.08 | 2.37 | 0.06 | 0.01 | 0.00 | 0.00 | 0.01 |
+| Next step | 2.15 | 2.21 | 2.76 | 0.09 | 0.01 | 0.00 | 0.00 | 0.00 |
+| All phases |  |  |  | 0.49 | 0.35 | 0.01 | 0.18 | 1.18 |
+
+With two:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.57 | 0.84 |  |  |  |  |  |
+| Update encoded | 0.09 | 0.65 | 0.91 | 0.06 | 0.02 | 0.00 | 0.00 | 0.01 |
+| Upload acknowledged | 0.53 | 1.14 | 1.55 | 0.16 | 0.09 | 0.01 | 0.09 | 0.08 |
+| Seal announced | 1.55 | 1.57 | 1.60 | 0.05 | 0.08 | 0.00 | 0.01 | 0.95 |
+| Commit announced | 2.62 | 2.64 | 2.67 | 0.08 | 0.17 | 0.00 | 0.32 | 0.47 |
+| Model verified | 2.68 | 2.71 | 3.04 | 0.05 | 0.01 | 0.00 | 0.00 | 0.01 |
+| Next step | 2.79 | 2.85 | 3.76 | 0.09 | 0.01 | 0.00 | 0.00 | 0.00 |
+| All phases |  |  |  | 0.49 | 0.37 | 0.01 | 0.41 | 1.52 |
+
+| Request, s: median; p99 | 8 aggregators | 2 |
+|---|--:|--:|
+| Upload of a slice | 0.04; 0.26 | 0.12; 0.59 |
+| A worker's share of a slice, which waits for its sum | 0.20; 0.65 | 0.27; 0.83 |
+| A state for an auditor | 4.2; 6.0 | 4.0; 6.2 |
+
+The long tail is now short: the last tenth begins its next step up to 0.55 s after the others, and has used 0.2 s more CPU time. The workers still mostly wait, but now for the commit, which comes 0.8 s after their download has ended.
+In the run with eight aggregators that wait grew with each round, while the leader's host was busy on one core. The relay gains nothing measurable with eight aggregators, and takes the download off the path with two.
+
+Freezing the leader's host at the peak of the uploads added 6.1 s to one round: 3.4 s until another coordinator led, and 4.3 s from there to the commit, less the round's usual sync. All 256 updates were kept.
+From round 5 on, two to six honest workers had no weight in each round, although all 277 audits of three runs matched.
+
+## The third question
+
+The design must also hold at 1,000 workers with the full model, which need 1.4 TB of memory. What does that round wait for, and how long is it against 256 workers on the same machines?
+The smallest fleet has a core for each worker, four to a machine. Once that run has ended, a quarter of those machines suffice to alternate this release with 744cd1b at 256 workers.
