@@ -47,6 +47,25 @@ The roofline of the download with one aggregator is 0.16 s at 3 bits, and it ove
 With 25M parameters and all 32 workers on one machine's memory, single runs at 3 bits showed no gain: 2.86 s direct and 2.94 s relayed. The time after the commit fell from 0.70 to 0.34 s, but a worker's CPU time rose from 290 to 480 ms, and the wait for the seal and the commit by 0.4 s.
 The suspect is that all workers now pass over their models at the same moment; it was not traced. On 127.0.0.1 there is no link to relieve, so the relay is off there.
 
+Where the worker's own link is the limit, the relay cannot help. Forced on with 8 workers and 8 aggregators at 30 Mbit/s, the idle time was 2.93 s against 2.82 s (one run each, on a loaded machine, with rounds from 2.4 to 3.1 s).
+
+### On separate machines
+
+256 workers of ResNet-50 on one core each, audited, with all changes of this release. Each figure is one run of three or four rounds.
+
+| Aggregators a site | Idle, s | From the seal to the commit, s | MB out of an aggregator |
+|---|--:|--:|--:|
+| 2, release 0.4.0 | 7.3 | 4.4 | 1,010 to 1,170 |
+| 2, relayed | 2.8 | 1.1 | 53 to 76 |
+| 8, release 0.4.0 | 4.0 | 1.8 | 210 to 280 |
+| 8, relayed | 2.2 | 1.3 | 13 to 23 |
+| 8, direct | 1.95 | 0.9 | |
+
+About 1% of the requests for pieces were fallbacks. **Wrong guess: that 25 MB off a link are worth a relay.** With eight aggregators a direct download takes 0.3 s, and hides behind the commit, while relaying costs a one-core worker 0.06 s more in its network stack.
+The default now needs 100 MB, which turns the relay off there.
+
+The long fault suite with `--relay --download-bits 3` had no violation in 52 faults and 220 rounds (seeds 9400 and 9401), while the groups still followed the registered workers.
+
 ## Failures
 
 - The same full-size runs measured rounds 4 to 6, and gave 4.5, 4.7 and 2.9 s at 8 bits. The relay starts in round 3, and the deadline remembers the slow downloads for two more rounds.

@@ -186,8 +186,9 @@ def test_groups_keep_hosts_together_and_sites_apart():
 @pytest.mark.parametrize(
     ("host_count", "count", "aggregator_count", "aggregate_size", "expected"),
     [
-        (64, 1, 8, 10e6, True),
-        (1, 8, 8, 10e6, True),
+        (64, 1, 2, 10e6, True),
+        (64, 1, 8, 10e6, False),
+        (1, 8, 8, 25e6, True),
         (8, 1, 8, 300e6, False),
         (1000, 1, 1, 200e3, False),
         (4, 1, 1, 2e6, False),

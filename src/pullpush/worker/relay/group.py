@@ -26,8 +26,8 @@ from pullpush.worker.transfers import DOWNLOAD_IDLE_SECONDS
 
 MIN_AGGREGATE_BYTES = 2**20
 """A smaller aggregate has too few pieces for a group."""
-MIN_SAVED_BYTES = 25e6
-"""On the busiest link: 0.1 s at 2 Gbit/s."""
+MIN_SAVED_BYTES = 100e6
+"""On the busiest link: 0.4 s at 2 Gbit/s. A shorter download ends before the commit anyway."""
 
 _logger = logging.getLogger(__name__)
 
