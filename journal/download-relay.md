@@ -56,9 +56,9 @@ Where the worker's own link is the limit, the relay cannot help. Forced on with 
 | Aggregators a site | Idle, s | From the seal to the commit, s | MB out of an aggregator |
 |---|--:|--:|--:|
 | 2, release 0.4.0 | 7.3 | 4.4 | 1,010 to 1,170 |
-| 2, relayed | 2.8 | 1.1 | 53 to 76 |
+| 2, relayed | 2.8 | 1.1 | 47 to 76 |
 | 8, release 0.4.0 | 4.0 | 1.8 | 210 to 280 |
-| 8, relayed | 2.2 | 1.3 | 13 to 23 |
+| 8, relayed | 2.2 | 1.3 | 12 to 42 |
 | 8, direct | 1.95 | 0.9 | |
 
 About 1% of the requests for pieces were fallbacks. **Wrong guess: that 25 MB off a link are worth a relay.** With eight aggregators a direct download takes 0.3 s, and hides behind the commit, while relaying costs a one-core worker 0.06 s more in its network stack.

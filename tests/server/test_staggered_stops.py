@@ -10,15 +10,16 @@ from pullpush.worker import round_timer
 from pullpush.worker.round_timer import RoundTimer, compute_upload_position
 
 
-def find_stop_time(monkeypatch, position, uploads, due_at=20.0):
+def find_stop_time(monkeypatch, position, uploads, *, is_staggered=True):
     """`uploads` are the earlier rounds' pairs of the upload's duration and the window."""
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     monkeypatch.setattr(round_timer, "time", clock)
-    timer = RoundTimer()
+    timer = RoundTimer(is_staggered=is_staggered)
     for seconds, window_seconds in uploads:
+        timer.is_upload_due(20.0)
         timer.add_upload(seconds, window_seconds)
     timer.start_round(None, position)
-    while not timer.is_upload_due(due_at):
+    while not timer.is_upload_due(20.0):
         clock.now += 0.001
     return pytest.approx(clock.now, abs=0.002)
 
@@ -40,6 +41,12 @@ def test_stop_precedes_the_deadline_by_a_bounded_part_of_the_window(monkeypatch,
 @pytest.mark.parametrize(("window_seconds", "expected"), [(0.0, 18.5), (2.0, 19.9)])
 def test_earlier_time_in_the_queue_is_not_reserved_again(monkeypatch, window_seconds, expected):
     assert find_stop_time(monkeypatch, 0.0, [(seconds, window_seconds) for seconds in (0.1, 1.5, 1.6)]) == expected
+
+
+def test_time_in_the_queue_stays_reserved_as_far_as_the_stops_are_not_spread(monkeypatch):
+    uploads = [(seconds, 9.0) for seconds in (0.1, 8.0, 9.0)]
+    assert find_stop_time(monkeypatch, 0.0, uploads) == 20 - (8 - 2.4)
+    assert find_stop_time(monkeypatch, 1.0, uploads, is_staggered=False) == 20 - 8
 
 
 def test_window_follows_the_link_despite_bursts_and_slow_senders():

@@ -120,7 +120,7 @@ class ArrayWorker:
         self._round: Round | None = None
         self._local_steps = self.config.run.local_steps
         self._outvoted_round_count = 0
-        self._timer = RoundTimer()
+        self._timer = RoundTimer(is_staggered=self.config.run.stagger_stops is not False)
         self._pauses = PauseTracker()
         self._uploader = Uploader(self._connection)
 
@@ -201,7 +201,7 @@ class ArrayWorker:
         if self._thread.run(self._connection.wait_for_head(0)).shard_checksum not in (None, self._shard_checksum):
             self._set_gain_factor(self._thread.run(self._connection.join_run()).membership)
         is_consecutive = self._round is not None and self._round.number == head.round
-        position = 0.0 if self.config.run.stagger_stops is False else compute_upload_position(self.index, head.round)
+        position = compute_upload_position(self.index, head.round)
         self._timer.start_round(self._connection.opened_at if is_consecutive else None, position)
         self._pauses.start_round(self._timer.started_at)
         self._local_steps = head.next_local_steps or self.config.run.local_steps

@@ -1,5 +1,6 @@
 """Estimates when a worker must stop its local steps, and how long it needs for a round."""
 
+import math
 import statistics
 import time
 from collections import deque
@@ -19,7 +20,8 @@ def compute_upload_position(worker_index: int, round_number: int) -> float:
 class RoundTimer:
     """Keeps the recent durations of the parts of a round that are not local steps. Times are monotonic."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_staggered: bool) -> None:
+        self._max_stagger_fraction = MAX_STAGGER_FRACTION if is_staggered else 0.0
         self.started_at = 0.0
         """When the local steps of the open round began."""
         self._setup_seconds = deque([0.0], maxlen=_SAMPLE_COUNT)
@@ -27,6 +29,8 @@ class RoundTimer:
         self._expected_upload_seconds = 0.0
         self._upload_position = 0.0
         self._window_seconds = 0.0
+        self._spread_seconds = 0.0
+        """The part of the window over which the stops of the newest round with a deadline were spread."""
 
     def start_round(self, announced_at: float | None, upload_position: float) -> None:
         """Notes that the local steps begin. `announced_at` is None if the worker did not train in the round before."""
@@ -36,7 +40,7 @@ class RoundTimer:
             self._setup_seconds.append(self.started_at - announced_at)
         samples = self._upload_seconds or deque([0.0])
         # Staggering removes the time in the aggregators' queues, which earlier samples include.
-        self._expected_upload_seconds = max(statistics.median_low(samples) - self._window_seconds, min(samples))
+        self._expected_upload_seconds = max(statistics.median_low(samples) - self._spread_seconds, min(samples))
 
     def add_upload(self, seconds: float, window_seconds: float) -> None:
         """Takes the time from the last local step to the delivery, and the aggregators' time for all uploads."""
@@ -46,7 +50,9 @@ class RoundTimer:
     def is_upload_due(self, due_at: float) -> bool:
         """Returns whether to upload, in turn and by `due_at`. Local steps get at least half of the time."""
         round_seconds = due_at - self.started_at
-        stagger_seconds = self._upload_position * min(self._window_seconds, MAX_STAGGER_FRACTION * round_seconds)
+        if 0 < round_seconds < math.inf:
+            self._spread_seconds = min(self._window_seconds, self._max_stagger_fraction * round_seconds)
+        stagger_seconds = self._upload_position * self._spread_seconds
         return time.monotonic() >= due_at - min(self._expected_upload_seconds + stagger_seconds, round_seconds / 2)
 
     def project_round_seconds(self, compute_seconds: float) -> float:
