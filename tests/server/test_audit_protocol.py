@@ -1,5 +1,7 @@
 """Real servers of an audited run, with mock workers and auditors."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import numpy as np
 import pytest
 
@@ -209,3 +211,12 @@ def test_run_is_degraded_after_50_rounds_without_an_auditor_and_the_final_round_
         assert fleet.run_rounds(3).unaudited_workers == ()
         assert not auditor.report(task, "missing_state")
         assert auditor.poll() is None
+
+
+def test_worker_waits_for_its_auditor_in_one_request(tmp_path):
+    with start_mock_fleet(tmp_path) as fleet, ThreadPoolExecutor() as executor:
+        fleet.restart_servers()  # The new leader has had no poll.
+        waiting = executor.submit(fleet.call, Identity("worker", "0"), routes.AUDITORS_READY, None)
+        assert not wait([waiting], timeout=2).done
+        fleet.auditors[0].poll(has_idle_slot=False)
+        assert waiting.result(60) is True

@@ -13,7 +13,7 @@ from pullpush.algorithm.kernels import BLOCK_SIZE
 from pullpush.algorithm.outer.interface import OuterCoefficients
 from pullpush.errors import RefusedError
 from pullpush.protocol.layout import TensorSpec
-from pullpush.protocol.messages import PrepareRequest, StateDelta
+from pullpush.protocol.messages import PrepareRequest
 from pullpush.protocol.records import Commit, Record
 from pullpush.server.replica import next_model
 from pullpush.server.replica.chain import Chain
@@ -39,7 +39,6 @@ def create_run(directory, dtype, initial_value, size, bits=32):
         attempt="1-b",
         aggregators=[],
         outer_coefficients=OuterCoefficients(1, 0),
-        rule_state=StateDelta(b""),
     )
     return store, request
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import functools
+
 import numpy as np
 
 from pullpush.algorithm.codec import decode_block, split_payload
@@ -64,6 +66,7 @@ def _measure_blocks(
             _move_buckets(buckets, sketch, tensor_sketches[tensor])
 
 
+@functools.cache
 def _get_packed_type(row_size: int) -> np.dtype[np.void]:
     return np.dtype([("scale", "<f4", (1,)), ("codes", "<i2", (row_size,))])
 

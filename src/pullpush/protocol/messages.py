@@ -242,8 +242,16 @@ class PrepareRequest(Struct, frozen=True, kw_only=True):
     attempt: str
     aggregators: list[str]
     outer_coefficients: OuterCoefficients
-    rule_state: StateDelta
     ballot: Ballot = NO_BALLOT
+
+
+class RuleStateRequest(Struct, frozen=True):
+    """Leader to replica, beside a `PrepareRequest`: fsync the rule's state after that attempt."""
+
+    parent: Record
+    attempt: str
+    rule_state: StateDelta
+    ballot: Ballot
 
 
 class PrepareReply(Struct, frozen=True):

@@ -20,6 +20,7 @@ from pullpush.protocol.messages import (
     PrepareReply,
     PrepareRequest,
     ReplicaStatus,
+    RuleStateRequest,
     RunFailure,
     RunStatus,
 )
@@ -90,6 +91,7 @@ SUBSCRIBE = Route("subscribe", _WORKER)
 JOIN = MessageRoute[AttemptId | None, JoinReply]("join", _WORKER)
 ANNOUNCEMENT = MessageRoute[None, Announcement]("announcement", _WORKER)
 FINISHED = MessageRoute[None, bool]("finished", _WORKER)
+AUDITORS_READY = MessageRoute[None, bool]("auditors-ready", _WORKER)
 RUN_STATUS = MessageRoute[None, RunStatus]("status", _OPERATOR)
 HOST_REPORT = MessageRoute[bytes, Assignment | None]("host-report", (*_WORKER, *_OPERATOR))
 REVOKE = MessageRoute[set[str], bool]("revoke", _OPERATOR)
@@ -125,6 +127,7 @@ CORRECTION = Route("correction", _WORKER)
 # Replicas
 INITIALIZE = MessageRoute[Record, PrepareReply]("initialize", _COORDINATOR)
 PREPARE = MessageRoute[PrepareRequest, PrepareReply]("prepare", _COORDINATOR)
+PREPARE_FILTER = MessageRoute[RuleStateRequest, bool]("prepare-filter", _COORDINATOR)
 COMMIT = MessageRoute[CommitRequest, Acknowledgement]("commit", _COORDINATOR)
 ADOPT_LOG = MessageRoute[LogId, bool]("adopt-log", _COORDINATOR)
 ADD_REVOKED = MessageRoute[frozenset[Revocation], Acknowledgement]("add-revoked", _COORDINATOR)

@@ -34,7 +34,8 @@ def _check_descriptor_limit(config: Config, name: str, max_descriptors: int) -> 
     server = config.servers[name]
     workers, spares = config.document.workers, config.document.spares
     peer_counts = {
-        "coordinator": config.worker_count + 2 * (len({group.host for group in workers}) + len(spares)),
+        "coordinator": config.worker_count * (2 if config.algorithm.rule == "audited" else 1)  # See /auditors-ready.
+        + 2 * (len({group.host for group in workers}) + len(spares)),
         "aggregator": config.worker_sites.count(server.site),
     }
     required_count = peer_counts.get(server.role, 0) + 2 * len(config.servers) + _RESERVED_DESCRIPTORS

@@ -237,6 +237,12 @@ class Connection:
                     raise
             await asyncio.sleep(RETRY_SECONDS)
 
+    async def wait_for_auditors(self) -> None:
+        """Returns once `join_run` may name the auditors' environments, or after the leader's timeout or an error."""
+        with contextlib.suppress(*TRANSIENT_ERRORS):
+            headers = {"Connection": "close"}
+            await self.transport.call(self._leader_name, routes.AUDITORS_READY, None, headers=headers, idle_seconds=60)
+
     async def send_report(self, report: WorkerReport, name: str | None = None) -> None:
         """Sends a report to the leader that this worker follows, if there is one, or to the leader `name`."""
         if leader := self._leaders.get(name or self._leader_name):

@@ -162,7 +162,7 @@ class Attempt:
                 orders.append((name, plan))
         return orders
 
-    def plan_preparation(self, replica: str, rule_state: StateDelta) -> PrepareRequest:
+    def plan_preparation(self, replica: str) -> PrepareRequest:
         """Returns the order for one replica."""
         site = self._config.servers[replica].site if replica in self._config.servers else ""
         return PrepareRequest(
@@ -170,7 +170,6 @@ class Attempt:
             attempt=self.id,
             aggregators=self.placement.sites.get(site, self.placement.owners),
             outer_coefficients=self._coefficients,
-            rule_state=rule_state,
         )
 
     def create_record(self, reply: PrepareReply, refusals: Mapping[int, str], revoked: frozenset[int]) -> Record:

@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
+from typing import Any
 
 from msgspec.structs import replace
 
-from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, race
-from pullpush.errors import UnavailableError
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, gather_all, race, start_task
+from pullpush.errors import RefusedError, UnavailableError
 from pullpush.protocol import routes
-from pullpush.protocol.messages import PrepareReply, PrepareRequest, StateDelta
+from pullpush.protocol.messages import PrepareReply, PrepareRequest, RuleStateRequest, StateDelta
+from pullpush.protocol.records import Record
 from pullpush.protocol.replica_view import ReplicaSets
 from pullpush.server.coordinator.attempt import Attempt
 from pullpush.server.coordinator.collector import Collector
@@ -22,6 +24,23 @@ EXCLUSION_SECONDS = 15.0
 _Prepared = tuple[PrepareReply, RuleState]
 
 _logger = logging.getLogger(__name__)
+
+
+async def _send_rule_state(term: Term, replica: str, parent: Record, state: RuleState, timeout_seconds: float) -> None:
+    async def send_delta(delta: StateDelta) -> None:
+        assert state.attempt_id is not None
+        request = RuleStateRequest(parent, state.attempt_id.attempt, delta, term.replicas.ballot)
+        await term.service.transport.call(replica, routes.PREPARE_FILTER, request, idle_seconds=timeout_seconds)
+
+    if replica not in term.replicas.lacking_state:
+        try:
+            return await send_delta(state.delta)
+        except RefusedError as error:
+            if error.reason != "no-state":
+                raise
+    term.replicas.lacking_state.add(replica)
+    await send_delta(StateDelta(state.content.tobytes()))
+    term.replicas.lacking_state.discard(replica)
 
 
 async def prepare_attempt(
@@ -48,14 +67,23 @@ async def prepare_attempt(
             await asyncio.sleep(POLL_SECONDS)
         raise UnavailableError("the change of the replicas no longer applies")
 
+    def plan_preparation(replica: str) -> PrepareRequest:
+        return replace(attempt.plan_preparation(replica), ballot=term.replicas.ballot)
+
     async def store_attempt() -> _Prepared:
-        state = await asyncio.to_thread(attempt.create_rule_state, term.run.rule_state, term.run.generation)
+        """The state has a request of its own, so that a replica fetches the aggregate while that is on its way."""
+        parent = term.run.head
+        encoding = start_task(asyncio.to_thread(attempt.create_rule_state, term.run.rule_state, term.run.generation))
 
-        def plan_preparation(replica: str) -> PrepareRequest:
-            delta = StateDelta(state.content.tobytes()) if replica in term.replicas.lacking_state else state.delta
-            return replace(attempt.plan_preparation(replica, delta), ballot=term.replicas.ballot)
+        async def wait_for_state() -> RuleState:
+            return await asyncio.shield(encoding)
 
-        return await term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation), state
+        async def send_state(replica: str, timeout_seconds: float) -> None:
+            await _send_rule_state(term, replica, parent, await wait_for_state(), timeout_seconds)
+
+        storing = term.replicas.call_majority(replica_sets, routes.PREPARE, plan_preparation, send_state)
+        results: list[Any] = await gather_all([storing, wait_for_state()])
+        return results[0], results[1]
 
     collector.wait_reason = f"summing and storing {len(attempt.contributors)} contributions"
     try:

@@ -4,10 +4,10 @@ import asyncio
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Mapping, Set
+from collections.abc import Callable, Coroutine, Hashable, Mapping, Set
 from typing import Any, TypeVar
 
-from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, start_task
+from pullpush.concurrency import RETRY_SECONDS, TRANSIENT_ERRORS, Signal, gather_all, start_task
 from pullpush.errors import PullPushError, RefusedError, RunFailedError
 from pullpush.protocol import routes
 from pullpush.protocol.membership import NO_BALLOT, Ballot
@@ -24,6 +24,7 @@ STRAGGLER_SECONDS = 5.0
 MAX_CALLS_IN_FLIGHT = 8
 
 _Reply = TypeVar("_Reply", bound=Hashable)
+_SideCall = Callable[[str, float], Coroutine[Any, Any, Any]]
 
 
 def _remove_replaced(replies: Mapping[str, Acknowledgement]) -> dict[str, str]:
@@ -52,7 +53,7 @@ class ReplicaGroup:
         self.pending: set[str] = set()
         """The replicas that have not answered the current call."""
         self.lacking_state: set[str] = set()
-        """The replicas that have refused a delta of the rule's state, and have prepared no attempt since."""
+        """The replicas that have refused a delta of the rule's state, and have stored no whole state since."""
         self._calls: dict[str, list[asyncio.Task[Any]]] = {}
         self._timeout_seconds = CALL_TIMEOUT_SECONDS
         """Doubles at each timeout: a replica is silent while it fetches an aggregate, and a retry starts that again."""
@@ -93,10 +94,17 @@ class ReplicaGroup:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def call_majority(
-        self, replica_sets: ReplicaSets, route: MessageRoute[Request, _Reply], create_message: Callable[[str], Request]
+        self,
+        replica_sets: ReplicaSets,
+        route: MessageRoute[Request, _Reply],
+        create_message: Callable[[str], Request],
+        call_beside: _SideCall | None = None,
     ) -> _Reply:
-        """Returns the reply that a majority gave. Waits for as long as there is none."""
-        replies = await self.collect_majority(replica_sets, route, create_message, get_vote=lambda reply: reply)
+        """Returns the reply that a majority gave. Waits for as long as there is none.
+
+        A reply counts only if `call_beside`, which runs at the same time with the replica and a timeout, succeeds too.
+        """
+        replies = await self.collect_majority(replica_sets, route, create_message, lambda reply: reply, call_beside)
         return next(iter(replies.values()))
 
     async def collect_majority(
@@ -105,6 +113,7 @@ class ReplicaGroup:
         route: MessageRoute[Request, _Reply],
         create_message: Callable[[str], Request],
         get_vote: Callable[[_Reply], Hashable] = lambda reply: None,
+        call_beside: _SideCall | None = None,
     ) -> dict[str, _Reply]:
         """Returns the replies, by replica, of a majority for which `get_vote` has one value."""
         changed = Signal()
@@ -126,18 +135,16 @@ class ReplicaGroup:
             while True:
                 started_at, timeout_seconds = time.monotonic(), self._timeout_seconds
                 try:
-                    message = create_message(name)
-                    reply = await self._transport.call(name, route, message, idle_seconds=timeout_seconds)
+                    request = self._transport.call(name, route, create_message(name), idle_seconds=timeout_seconds)
+                    if call_beside:
+                        reply, _ = await gather_all([request, call_beside(name, timeout_seconds)])
+                    else:
+                        reply = await request
                     votes[get_vote(reply)][name] = reply
                     self.errors.pop(name, None)
                     pending.discard(name)
-                    if route.name == routes.PREPARE.name:
-                        self.lacking_state.discard(name)
                     break
                 except TRANSIENT_ERRORS as error:
-                    if isinstance(error, RefusedError) and error.reason == "no-state":
-                        self.lacking_state.add(name)
-                        continue
                     self.errors[name] = str(error)
                     if time.monotonic() >= started_at + timeout_seconds:
                         self._timeout_seconds = max(self._timeout_seconds, 2 * timeout_seconds)

@@ -46,6 +46,7 @@ CAMPAIGN_SECONDS = 0.2
 RENEWAL_SECONDS = LEASE_SECONDS / 5
 MAX_UNRENEWED_SECONDS = 3 * LEASE_SECONDS
 """A leader cut off from the log steps down after this long. Safety never depends on it: the log fences commits."""
+_AUDITOR_CHECK_COUNT = 30
 
 _logger = logging.getLogger(__name__)
 
@@ -77,6 +78,7 @@ class Coordinator(Service):
         self._roster_requests = RosterRequests(self, self._get_leader, self._confirm_leadership)
         self.add_route(routes.SUBSCRIBE, self._handle_subscribe)
         self.add_message_route(routes.JOIN, self._handle_join)
+        self.add_message_route(routes.AUDITORS_READY, self._handle_auditors_ready)
         self.add_message_route(routes.ANNOUNCEMENT, self._handle_announcement)
         self.add_message_route(routes.FINISHED, self._handle_finished)
         self.add_message_route(routes.RUN_STATUS, self._handle_status)
@@ -246,6 +248,16 @@ class Coordinator(Service):
             leader.term.membership,
             leader.collector.audits.list_environments(worker) if leader.collector.audits else (),
         )
+
+    async def _handle_auditors_ready(self, call: Call, _: None) -> bool:
+        """Waits, since a fleet that repeated `/join` throughout the auditors' self-test would saturate this process."""
+        worker, leader = self._authorize_worker(call), self._get_leader()
+        for _check in range(_AUDITOR_CHECK_COUNT):
+            audits = leader.collector.audits
+            if leader.term.has_ended or leader.term.run.head.round or not audits or audits.list_environments(worker):
+                return True
+            await asyncio.sleep(1)
+        return False
 
     async def _check_ancestor(self, run: RunState, known: AttemptId) -> None:
         """Refuses a worker whose model is from a round that the head does not descend from."""

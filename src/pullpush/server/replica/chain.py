@@ -10,7 +10,7 @@ from pullpush.algorithm.kernels import Bytes
 from pullpush.concurrency import Signal
 from pullpush.errors import IntegrityError, RefusedError, UnavailableError
 from pullpush.files import check_pinned_paths, compute_hash, sync_directory
-from pullpush.protocol.messages import PrepareReply, PrepareRequest
+from pullpush.protocol.messages import PrepareReply, PrepareRequest, RuleStateRequest
 from pullpush.protocol.records import AttemptId, Commit, Record
 from pullpush.server.replica.filter_files import FilterFiles
 from pullpush.server.replica.head_model import HeadModel
@@ -93,9 +93,7 @@ class Chain:
 
     async def prepare_candidate(self, request: PrepareRequest, payloads: list[Bytes]) -> PrepareReply:
         """Derives the model of an attempt that follows the head, and stores its aggregate durably."""
-        if self.head != request.parent:
-            raise RefusedError("conflict", f"the head is round {self.head_round}, not the attempt's parent")
-        round_number = self.head_round + 1
+        round_number = self._check_parent(request.parent)
         attempt = request.attempt
         attempt_id = AttemptId(round_number, attempt)
         self._candidate_files.add(attempt_id)
@@ -104,18 +102,28 @@ class Chain:
         writes = asyncio.gather(
             asyncio.to_thread(lambda: tuple(map(compute_hash, payloads))),
             asyncio.to_thread(self.store.write_aggregate, round_number, attempt, payloads),
-            self.filter_files.write_delta(attempt_id, request.rule_state),
             return_exceptions=True,
         )
         try:
             model_hash = await (await self._get_model()).compute_next_hash(payloads, request.outer_coefficients)
         finally:
-            aggregate_hashes, *errors = await writes  # None may outlast the lock.
-        for error in filter(None, errors):
-            raise error
+            aggregate_hashes, write_error = await writes  # Neither may outlast the lock.
+        if write_error:
+            raise write_error
         assert isinstance(aggregate_hashes, tuple)
         self._candidate = attempt, model_hash, payloads  # Only now may a commit rely on the aggregate being stored.
         return PrepareReply(model_hash, aggregate_hashes)
+
+    async def prepare_rule_state(self, request: RuleStateRequest) -> None:
+        """Stores the rule's state after an attempt that follows the head."""
+        attempt_id = AttemptId(self._check_parent(request.parent), request.attempt)
+        await self.filter_files.write_delta(attempt_id, request.rule_state)
+
+    def _check_parent(self, parent: Record) -> int:
+        """Returns the round after `parent`, which must be the head."""
+        if self.head != parent:
+            raise RefusedError("conflict", f"the head is round {self.head_round}, not the attempt's parent")
+        return parent.round + 1
 
     async def advance_head(self, target: Record) -> None:
         """Stores the committed record `target`, after every earlier record. `missing` gets the rounds that it skips."""

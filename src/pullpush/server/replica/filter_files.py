@@ -58,16 +58,12 @@ class FilterFiles:
                     await self._merge_newest()
             await self._committed.wait_until(lambda: self._committed_round != merged_round)  # noqa: B023
 
-    def check_parent(self, delta: StateDelta) -> None:
-        """Raises RefusedError, at which the leader sends the whole state, if `delta` does not apply here."""
-        if delta.parent_id not in (None, self.newest):
-            raise RefusedError("no-state", "this replica lacks the rule's state of the previous round")
-
     async def write_delta(self, attempt_id: AttemptId, delta: StateDelta) -> None:
-        """Stores the state after an attempt."""
+        """Stores the state after an attempt. At a RefusedError, the leader sends the whole state."""
         async with self._lock:
             await self._merge_newest()
-            self.check_parent(delta)
+            if delta.parent_id not in (None, self.newest):
+                raise RefusedError("no-state", "this replica lacks the rule's state of the previous round")
             await self._write_file(attempt_id, _DELTA_SUFFIX, msgspec.msgpack.encode(delta))
 
     async def read_state(self, attempt_id: AttemptId) -> Bytes:

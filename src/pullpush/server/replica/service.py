@@ -18,6 +18,7 @@ from pullpush.protocol.messages import (
     PrepareReply,
     PrepareRequest,
     ReplicaStatus,
+    RuleStateRequest,
     RunFailure,
 )
 from pullpush.protocol.records import NO_RESUMPTION, Manifest, Record, Resumption, RoundTimings
@@ -70,6 +71,7 @@ class Replica(Service):
         self.add_message_route(routes.LOG_OUTAGE, self._handle_log_outage)
         self.add_message_route(routes.INITIALIZE, self._handle_initialize)
         self.add_message_route(routes.PREPARE, self._handle_prepare)
+        self.add_message_route(routes.PREPARE_FILTER, self._handle_prepare_filter)
         self.add_message_route(routes.COMMIT, self._handle_commit)
         self.add_message_route(routes.ADOPT_LOG, self._handle_adopt_log)
         self.add_message_route(routes.ADD_REVOKED, self._handle_add_revoked)
@@ -219,8 +221,6 @@ class Replica(Service):
         await self._require_ready(request.parent)
         if self._chain.head is None:
             await self._state.change_chain(lambda: self._state.advance_chain(request.parent))
-        if self._chain.head == request.parent:  # An early refusal saves fetching the aggregate twice.
-            self._chain.filter_files.check_parent(request.rule_state)
         payloads = await receive_aggregate(self.transport, self._chain.slicing, request)
 
         async def prepare() -> PrepareReply:
@@ -229,6 +229,17 @@ class Replica(Service):
             return await self._chain.prepare_candidate(request, payloads)
 
         return await self._state.change_chain(prepare)
+
+    async def _handle_prepare_filter(self, call: Call, request: RuleStateRequest) -> bool:
+        await self._require_ready(request.parent)
+
+        async def prepare() -> None:
+            await self._state.promise_ballot(request.ballot)
+            await self._state.advance_chain(request.parent)
+            await self._chain.prepare_rule_state(request)
+
+        await self._state.change_chain(prepare)
+        return True
 
     async def _handle_commit(self, call: Call, request: CommitRequest) -> Acknowledgement:
         record = request.record

@@ -65,6 +65,7 @@ class AuditLink:
             if join_count % _WARNING_JOIN_COUNT == 0:
                 _logger.warning("worker %d is waiting for the self-test of %s", connection.index, " or ".join(names))
             time.sleep(_JOIN_INTERVAL_SECONDS)
+            self._thread.run(connection.wait_for_auditors())
         differences = [describe_difference(environment, other) for other in reply.auditor_environments]
         if closest := min(differences, key=len, default=None):
             raise ConfigError(

@@ -83,10 +83,10 @@ class AuditHistory(Struct, frozen=True):
 
     def encode(self, generation: int, round_number: int) -> Bytes:
         """Returns the bytes to store with the commit of `round_number`."""
-        state = msgspec.Raw(encode_state(self.state))
-        stored = _StoredHistory(AuditedRule.version, generation, round_number, self.ledger, state)
-        msgspec.msgpack.Encoder().encode_into(stored, payload := bytearray())
-        return np.frombuffer(payload, np.uint8)
+        stored = _StoredHistory(AuditedRule.version, generation, round_number, self.ledger, msgspec.Raw(b""))
+        # The state is the last field. NumPy appends it without the GIL, and into huge pages.
+        parts = msgspec.msgpack.encode(stored), encode_state(self.state)
+        return np.concatenate([np.frombuffer(part, np.uint8) for part in parts])
 
     def adopt_sums(self, payload: Bytes) -> "AuditHistory":
         """Returns the history with the sums of `payload`, its encoding, which have been rounded since."""
