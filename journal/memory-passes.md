@@ -110,7 +110,8 @@ The final code with a 3-bit download, on another machine whose cores were less s
 It cannot move into the wait, since it needs the committed model. Reusing the bases for several rounds would put them into the carried state, and a restarted worker would need the others' bases; that was not built.
 
 At this size, 3 of those bytes are imports, mostly Numba's. Up to 6 more are holes in glibc's heap, between the gradients that each step allocates: with `MALLOC_MMAP_THRESHOLD_=131072` on both sides and a 3-bit download, the figures are 19.2 and 18.9.
-An MLP of 120M parameters needs 18.2, and 17.2 audited, with the default allocator (one run each). The difference is the upload of the correction's copy.
+An MLP of 300M parameters needs **18.1**, and 17.1 audited, with the default allocator; one of 120M needs 18.2 and 17.2 (one run each). The upload of the correction's copy, which only a run without audits makes, is one byte (computed).
+A process's first six states go to new files, and cost about 1.1 s of CPU time each on a loaded machine (`benchmarks.audit_cost`).
 
 The changes were not timed one by one on a quiet machine. From profiles on a loaded one, in ms per round:
 
