@@ -18,7 +18,7 @@ from pullpush.server.aggregator.relay_groups import form_groups
 from pullpush.transport.certificate_authority import create_credentials
 from pullpush.transport.credentials import Identity, create_tls_context
 from pullpush.worker.relay import download
-from pullpush.worker.relay.group import RelayGroup, is_relay_useful
+from pullpush.worker.relay.group import RelayGroup, _bind_listener, is_relay_useful
 from tests.server.builders import create_config, create_slicing
 
 SLICING = create_slicing([TensorSpec("weight", "float32", (16 * 2**17,))], slice_count=2, download_bits=3)
@@ -174,6 +174,13 @@ def test_timeout_spares_peers_behind_a_busy_link_but_not_a_dripping_one(own_rate
         margins.append(timeout.expires_at - (arrives_at := now + number * size / peer_rate))
         timeout.add_piece(size, arrives_at)
     assert min(margins) > 0 if is_waited_for else margins[1] < 0
+
+
+def test_workers_of_a_host_take_the_next_free_ports():
+    with _bind_listener("127.0.0.1", None) as first:
+        port = first.getsockname()[1]
+        with _bind_listener("127.0.0.1", port) as second:
+            assert port < second.getsockname()[1] < port + 100
 
 
 def test_groups_keep_hosts_together_and_sites_apart():
