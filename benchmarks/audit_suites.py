@@ -71,7 +71,7 @@ def _list_full_size_rows(task: str) -> dict[str, dict]:
         | _list_attacks(scenario, 0.7)
         | _list_attacks(scenario, 0.7, ("withheld state", "absent"), "no spares", **_NO_SPARES)
         | _list_attacks(scenario, 0.9)
-        | _list_attacks(scenario, 0.97)
+        | _list_attacks(scenario, 0.9, ("withheld state", "absent"), "no spares", **_NO_SPARES)
         | _list_attacks(scenario, 0.9, ["backdoor under the allowance"], "in all sites", is_spread_out=True)
     )
 
