@@ -124,7 +124,7 @@ class AuditedSimulation(Simulation):
         for worker in np.setdiff1d(np.flatnonzero(is_crashed), self.list_active_members()):
             self._restart_worker(worker, self.options.restart_delay)
         standings = self.audit_state.standings
-        for worker in np.flatnonzero(~standings.has_valid_state & ~self._is_reset):
+        for worker in np.flatnonzero((standings.has_reset_order | ~standings.has_valid_state) & ~self._is_reset):
             self.ordered_resets.append(int(worker))
             self.reset_worker(worker)
         self.attack.begin_round(self, step_counts)

@@ -159,7 +159,8 @@ def test_missing_state_suspends_and_at_the_second_time_retires(fleet):
     audit_id = fleet.assign_audit()
     assert fleet.state.running_audits[audit_id].rounds == (12,)
     assert fleet.finish_audit(audit_id) == Verdict.PASSED
-    assert fleet.run_rounds()[0] > 0.9
+    assert fleet.run_rounds()[0] > 0  # It resembles its own signature, so it is quarantined until the alert ends.
+    assert fleet.run_rounds(fleet.policy.alert_round_count)[0] > 0.9
     assert get_replacements(fleet) == {}
     assert fleet.audit_worker(0, Outcome.MISSING_STATE) == Verdict.RETIRED
     assert (fleet.state.convicted_workers, get_replacements(fleet)) == ((), {0: "missing_states"})

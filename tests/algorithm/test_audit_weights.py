@@ -266,14 +266,11 @@ def test_first_round_raises_an_allowance_without_a_probe():
     assert fleet.state.standings.allowances[0].max() > 1
 
 
-@pytest.mark.parametrize(("length_factor", "min_norm", "max_norm"), [(1, 4, 5.5), (0.1, 0, 1.3)])
+@pytest.mark.parametrize(("length_factor", "min_norm", "max_norm"), [(1, 4, 5.5), (0.1, 1, 1.4)])
 def test_passed_audit_widens_the_clip_only_for_a_length_that_a_cleared_state_gives(length_factor, min_norm, max_norm):
     fleet = AuditFleet(suspect_share=1.0, hold_score=1e9)
     fleet.run_rounds(10)
     assert 10 * fleet.run_rounds(4, shifts={0: 10})[0] < 1.4
-    audit_id = fleet.assign_audit(0)
-    fleet.run_rounds(shifts={0: 10})
-    fleet.finish_audit(audit_id)
     fleet.sketches[fleet.state.pins[0].rounds[-1], 0] *= length_factor
     assert fleet.audit_worker(0) == Verdict.PASSED
     assert min_norm <= 10 * fleet.run_rounds(shifts={0: 10})[0] < max_norm
@@ -287,8 +284,25 @@ def test_bias_that_a_cleared_state_lacks_requires_a_reset(has_reset):
     fleet.run_rounds(4, shifts=dict.fromkeys(range(4), 1))
     fleet.sketches[fleet.state.pins[0].rounds[-1], 0] = fleet.create_inputs().sealed.sketches[0]
     assert [fleet.audit_worker(worker) for worker in (0, 1)] == [Verdict.PASSED] * 2
-    assert (fleet.run_rounds()[:2] > 0).tolist() == [False, True]
+    assert fleet.state.standings.has_reset_order[:2].tolist() == [True, False]
+    assert [fleet.run_rounds()[0] > 0 for _ in range(4)] == [True, True, True, False]
     assert fleet.run_rounds(resets=[0])[0] > 0
+
+
+def test_honest_worker_whose_probes_explain_nothing_loses_no_weight_to_the_resets():
+    """In rounds of a few steps, most of an update comes from the momentum."""
+    fleet = AuditFleet(suspect_share=1.0, hold_score=1e9)
+    fleet.run_rounds(10)
+    resets, reset_count = [], 0
+    for number in range(120):
+        # The round in progress began before the order arrived.
+        next_resets = [0] if fleet.state.standings.has_reset_order[0] and not resets else []
+        assert fleet.run_rounds(resets=resets, shifts={0: 0.7 * (-1) ** (number // 6)})[0] > 0.9
+        resets, reset_count = next_resets, reset_count + len(resets)
+        fleet.sketches = dict.fromkeys(fleet.sketches, np.zeros_like(fleet.shift))
+        if 0 in fleet.state.pins:
+            assert fleet.audit_worker(0) == Verdict.PASSED
+    assert 1 <= reset_count <= 4
 
 
 def test_pass_after_a_withheld_state_does_not_clear_a_resemblance():

@@ -49,7 +49,7 @@ class AuditPolicy(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     """Whether an audit raises an allowance only as far as a round from a cleared state has the same bias."""
     min_explained_fraction: float = 0.06
     """If a round from a cleared state has less of a suspect's bias, that worker must reset. A forged state can last for
-    ever and replays exactly, so no exact test exists. For an honest worker this costs only the reset."""
+    ever and replays exactly, so no exact test exists. An honest worker keeps its weight meanwhile."""
     recovery_decay: float = 0.3
     """Multiplies every drift correction in each of the `recovery_round_count` rounds after a failed audit. The
     corrections have absorbed the attack, and would go on to apply five times as much of it."""

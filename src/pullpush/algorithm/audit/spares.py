@@ -42,11 +42,15 @@ def update_irregularities(histories: Histories, standings: Standings, inputs: Au
     is_starting &= inputs.round_number <= standings.voided_rounds + SPARE_START_ROUND_COUNT
     events[0] = inputs.is_in_use & ~is_starting
     events[0, sealed.workers] = 0
-    events[1, sealed.workers] = inputs.is_reset & (histories.last_rounds[sealed.workers] > 0)
+    is_ordered = inputs.is_reset & standings.has_reset_order[sealed.workers]
+    events[1, sealed.workers] = inputs.is_reset & ~is_ordered & (histories.last_rounds[sealed.workers] > 0)
     events[2, sealed.workers] = sealed.step_fractions < SHORT_ROUND_FRACTION * np.median(sealed.step_fractions)
     all_rates = histories.absence_rates, histories.reset_rates, histories.short_round_rates
     for rates, values in zip(all_rates, events, strict=True):
         rates += AVERAGING_RATE * (values - rates)
+    # An ordered reset causes a bias as any other does, but such resets never add up to a loss of weight or a spare.
+    ordered_workers = sealed.workers[is_ordered]
+    histories.reset_rates[ordered_workers] = np.maximum(histories.reset_rates[ordered_workers], AVERAGING_RATE)
 
 
 def list_replacements(

@@ -80,6 +80,10 @@ class Standings(Struct, frozen=True, kw_only=True):
     """The last round in which the tensor filter spares it."""
     has_valid_state: Mask
     """If False, it must reset, and has no weight until a header says that it has."""
+    has_reset_order: Mask
+    """If True, it must reset too, but keeps its weight while the order reaches it."""
+    reset_order_rounds: Indices
+    """The round after which it last got such an order, or 0."""
     voided_rounds: Indices
     """Rounds up to this one are not audited: they were another host's, or their states are known to be missing."""
     verified_rounds: Indices
@@ -191,6 +195,8 @@ def create_state(worker_count: int, tensor_count: int) -> AuditState:
         cleared_resemblances=create_rows(),
         tensor_exemption_ends=create_rows(dtype=np.int64),
         has_valid_state=create_rows(dtype=np.bool_),
+        has_reset_order=create_rows(dtype=np.bool_),
+        reset_order_rounds=create_rows(dtype=np.int64),
         voided_rounds=create_rows(dtype=np.int64),
         verified_rounds=create_rows(dtype=np.int64),
         missing_state_counts=create_rows(dtype=np.int64),

@@ -15,6 +15,8 @@ from pullpush.algorithm.kernels import Floats
 
 MAX_FAILURE_COUNT = 2
 """At this many missing states, or wrong corrections, a worker loses its index to a spare."""
+RESET_ORDER_INTERVAL = 35
+"""In rounds. In rounds of a few steps, honest probes explain little too, and each reset would cause the next."""
 SIGNATURE_DECAY = 0.9
 """Per failed audit. In a sum, what the failed workers share outgrows the noise of each."""
 DEGRADED_ROUND_COUNT = 50
@@ -86,8 +88,10 @@ def _apply_pass(state: AuditState, audit: Audit, cleared_sketch: Floats | None, 
         if audit.is_tensor_filtered:
             round_count = int(fraction * policy.tensor_exemption_round_count)
             standings.tensor_exemption_ends[worker] = state.round_number + round_count
-    if cleared_sketch is not None and fraction < policy.min_explained_fraction:
-        standings.has_valid_state[worker] = False
+    order_round = standings.reset_order_rounds[worker]
+    is_due = not order_round or state.round_number >= order_round + RESET_ORDER_INTERVAL
+    if is_due and cleared_sketch is not None and fraction < policy.min_explained_fraction:
+        standings.has_reset_order[worker], standings.reset_order_rounds[worker] = True, state.round_number
     return replace(state, standings=standings)
 
 

@@ -33,6 +33,8 @@ DISTRUST_ROUND_COUNT = 35
 """For this long after a missing state or a wrong correction, an audit raises none of that worker's allowances."""
 DISTRUST_RESET_RATE = 0.01
 """Nor does it above this moving average of resets, which lasts as long after one reset."""
+RESET_GRACE_ROUND_COUNT = 3
+"""A worker that is sealed this many rounds after a reset order without a reset loses its weight until it resets."""
 UNSEEN_ROUND_UNCERTAINTY = 1000.0
 """After rounds that the state has not seen, this multiplies each correction's tolerance, and decays as it does."""
 _MIN_TRUST = 1e-12  # A score never takes a worker out of the quorum.
@@ -93,6 +95,9 @@ def _begin_round(state: AuditState, inputs: AuditInputs) -> AuditState:
     standings.unaudited_round_counts[:] = (standings.unaudited_round_counts + 1) * ~inputs.has_auditor
     standings.cleared_resemblances[:] *= CLEARED_RESEMBLANCE_DECAY
     update_irregularities(histories, standings, inputs)
+    standings.has_reset_order[workers[inputs.is_reset]] = False
+    is_overdue = inputs.round_number >= standings.reset_order_rounds[workers] + RESET_GRACE_ROUND_COUNT
+    standings.has_valid_state[workers[is_overdue & standings.has_reset_order[workers]]] = False
     return replace(state, round_number=inputs.round_number, histories=histories, standings=standings)
 
 

@@ -30,7 +30,8 @@ def create_orders(
     for audit in audits:
         if request := audit.state_request:
             requests[audit.task.worker].append(request)
-    is_invalid = ~copy_table(state.standings, worker_count).has_valid_state
+    standings = copy_table(state.standings, worker_count)
+    is_invalid = standings.has_reset_order | ~standings.has_valid_state
     is_invalid &= state.round_number == head_round  # After a gap, the rule accepts every state.
     return {
         worker: AuditOrder(
