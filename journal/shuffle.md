@@ -55,13 +55,16 @@ The share counts only the samples' bytes, over the whole time of the commands, w
 | The same | It waits for the limit first, and an empty shard is not checked | 82.2, 79.9, 82.4 |
 | 2 x 2, 200 Mbit/s, 100,000 files | The first version, on disk and on a tmpfs | 68.1, 72.7 |
 | 2 x 2, 200 Mbit/s, 180,000 files | The second version | 85.9, 88.8, 85.2 |
+| 2 x 8 with two aggregators each, 1 Gbit/s, 360,000 files, on 32 cores | The first version | 50.3, 70.0, 86.0 |
+| The same, alternated | The second version | 81.0, 83.2, 86.4 |
 
-My first limiter was wrong: with four slots and four sites, fetches that wait for one link often hold every slot. The two changes were not measured separately. The last two rows also differ in length, so they show no gain by themselves.
+My first limiter was wrong: with four slots and four sites, fetches that wait for one link often hold every slot. The two changes were not measured separately. The rows at 200 Mbit/s also differ in length, so they show no gain by themselves.
+Neither do those at 1 Gbit/s: the virtual machine waited for its host's CPUs in the first two pairs, and the quiet pair is equal.
 
-**Roofline.** 1 TB over four sites is 62.5 GB on each link, or 500 s at 1 Gbit/s. A host then handles 310 files a second each way, at 200 to 250 us per file, or 8% of a core. An aggregator takes 7 ns per byte, with the kernel's network stack,
+**Roofline.** 1 TB over four sites is 62.5 GB on each link, or 500 s at 1 Gbit/s. A host then handles 310 files a second each way, at 200 to 280 us per file, or under 10% of a core. An aggregator takes 7 ns per byte, with the kernel's network stack,
 and a site relays 500 MB/s, so it needs 3.5 cores, which is four aggregators. With two, the links would be at most 57% busy. The profile is flat: 37% in Python, 33% in the kernel, 10% in BLAKE3, 9% in libc and 6% in AES.
 
-**What stands in the way.** A link of 1 Gbit/s was not measured. Two cores for all hosts and servers carry about 300 Mbit/s each way, and the hosts' start takes several of the seconds above.
+**What stands in the way.** The quiet run at 1 Gbit/s took 20.9 s against 18.0 s for the payload. The rest has the processes' start, the last batches and the headers; it was not divided further. Four sites at that rate, and a real disk, were not measured.
 Links with latency were not measured. With 8 MiB in flight per worker, a site of 64 workers covers any round trip, but a site of one worker does not.
 
 ## Memory and size
@@ -76,6 +79,7 @@ A receiver keeps one bit per missing sample and a few numbers per batch, which i
 With 1% more files, the second shuffle put 0.9 MB on the links, after 155 MB for the first.
 
 `index` took 62 us of CPU per tiny file, 100 us for 25 KB, and 22 us for an unchanged one. For 40M cached files that is 70 minutes on the first night and 15 on later ones (computed); `--offline` does the first before any machine is rented.
+On 10M synthetic rows for 256 workers, the assignment took 124 s, listing the batches 33 s, and a change to 260 workers 38 s, all within 30 MiB. The file and its write-ahead log peaked at 3.3 GB.
 
 With 256 hosts in one process, 8 of them absent, and four aggregators, the 248 shards lacked exactly the absent hosts' samples. No budget throttled a host, and an aggregator peaked at 247 MiB.
 Nine random kills of hosts and aggregators, with files truncated after each host's kill, left exact shards.
