@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from benchmarks import audits
 from benchmarks.audit_attacks import FORGING_ATTACKS, LEGAL_ATTACKS
 from benchmarks.audit_suites import SUITES
 from benchmarks.audits import format_rows, get_reference, run_once
@@ -101,3 +102,17 @@ def test_honest_workers_with_sorted_shards_keep_their_weight():
 def test_dominant_shard_that_reverses_its_updates_costs_at_most_two_points():
     attacked = measure_score(attack="flip-update", is_uncorrected=True, **LARGEST_SHARDS)
     assert attacked > measure_score(**DOMINANT_SHARD) - 2
+
+
+@mark_known_issue("in a small fleet, the rounds before the verdicts suffice to plant a backdoor")
+def test_late_backdoor_with_withheld_states_gains_at_most_five_points():
+    options = {"attack": "under-allowance", "strength": 1.25, "direction": "backdoor", "withholds_state": True}
+    assert measure_score("backdoor_success", start_progress=0.7, **options) < measure_score("backdoor_success") + 5
+
+
+@mark_known_issue("the few holders of a new class are held until the auditors return to them")
+def test_warm_start_learns_a_class_of_few_workers_within_five_points_of_the_mean(monkeypatch):
+    monkeypatch.setattr(audits, "pretrain_model", functools.cache(audits.pretrain_model))
+    options = SUITES["honest"]["warm start"] | {"worker_count": 40, "exclusive_holder_count": 3, "local_steps": 300}
+    expected = measure_score("last_class_accuracy", rule="mean", **options)
+    assert measure_score("last_class_accuracy", **options) > expected - 5
