@@ -1,4 +1,7 @@
-"""Name resolution in which a name that gets no answer delays no other. See journal/bugs/hang-2-unanswered-lookups.md."""
+"""Name resolution in which a name that gets no answer delays no other.
+
+See journal/bugs/hang-2-unanswered-lookups.md.
+"""
 
 import asyncio
 import concurrent.futures

@@ -1,4 +1,7 @@
-"""Limits the committed statistics' weight on inputs that are not centered: see journal/bugs/wrong-32-site-brightness.md."""
+"""Limits the committed statistics' weight on inputs that are not centered.
+
+See journal/bugs/wrong-32-site-brightness.md.
+"""
 
 import math
 from dataclasses import dataclass

@@ -23,7 +23,8 @@ MAX_COMPONENT = 12.0
 """Of a residual along a displacement of the model, in multiples of the median row's component."""
 COSINE_GAP_RANGE = (0.5, 0.7)
 """Of a row's largest cosine with another row, less its f-th largest: from a fragmentation of 0 to 1. The median is
-below 0.45 on Dirichlet shards, and above 0.75 on sorted ones. See journal/bugs/accuracy-13-classes-of-few-workers.md."""
+below 0.45 on Dirichlet shards, and above 0.75 on sorted ones.
+See journal/bugs/accuracy-13-classes-of-few-workers.md."""
 REVERSED_COSINE_RANGE = (-0.6, -0.2)
 """Of a deviation's cosine with its sender's long sum, as a multiple of the (f + 1)-th lowest: from trust 0 to 1."""
 CLIPPED_COSINE_RANGE = (0.3, 0.7)

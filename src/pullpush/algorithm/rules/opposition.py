@@ -1,7 +1,8 @@
 """Removes the trust of workers whose updates persistently oppose the others'.
 
 A reversed update has an honest update's norm, and a bias of an honest size. But an honest update has a positive cosine
-with the sum of the others on average, and a reversed one a negative cosine. See journal/bugs/accuracy-4-reversed-updates.md.
+with the sum of the others on average, and a reversed one a negative cosine.
+See journal/bugs/accuracy-4-reversed-updates.md.
 """
 
 import numpy as np

@@ -1,4 +1,7 @@
-"""Finds damage in a running member's database, which has no checksums. See journal/bugs/hang-26-damaged-commit-log.md."""
+"""Finds damage in a running member's database, which has no checksums.
+
+See journal/bugs/hang-26-damaged-commit-log.md.
+"""
 
 from base64 import b64decode
 

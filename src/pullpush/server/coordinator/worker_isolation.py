@@ -1,4 +1,7 @@
-"""Detects that the workers reach another coordinator, but not this one. See journal/bugs/hang-193-unreachable-leader.md."""
+"""Detects that the workers reach another coordinator, but not this one.
+
+See journal/bugs/hang-193-unreachable-leader.md.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,7 @@
-"""Keeps the position of a replica's head outside its data directory. See journal/bugs/loss-28-missing-data-directory.md."""
+"""Keeps the position of a replica's head outside its data directory.
+
+See journal/bugs/loss-28-missing-data-directory.md.
+"""
 
 import contextlib
 
