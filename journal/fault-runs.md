@@ -58,3 +58,109 @@ changes to recovery and membership, or the faults of lost state, cluster files a
 | A build before 0.2.0 | One machine | 3000 to 3025 | 1,170 | 8,416 |
 | Release 0.1.0 | Separate machines, 4 MB model | 780, 781, 880 | 118 | 1,559 |
 | Release 0.1.0 | Separate machines, 100 MB model | 782, 881 | 61 | 219 |
+
+## Times and the soak before release 0.2.0
+
+| Code | Measured on | Faults | Rounds |
+|---|---|--:|--:|
+| Builds from 0.2.0 to 0.3.0 | One machine; [the journal](fault-runs.md) has the seeds and the failed checks. None lost or replaced a round. | 1,975 | 13,064 |
+| A build before 0.2.0 | One machine | 1,170 | 8,416 |
+| Release 0.1.0 | Separate machines, 4 MB model | 118 | 1,559 |
+| Release 0.1.0 | Separate machines, 100 MB model | 61 | 219 |
+
+The tables give the time that a single fault added to the slowest round, over the median round. The target for losing a
+process, a machine or a site is 10 s, and the aim 5 s. The slowest such loss added 4.1 s on one machine. **On separate machines the aim
+is missed** when the leader's site is cut off: that added 5.4 s at 100 MB, and 6.1 s in the whole job. A cut link added 6.2 s at 100 MB.
+
+### One machine
+
+These times are from the build before 0.2.0, whose catalog gave the seeds other faults.
+`python -m benchmarks.faults --first-seed 3000 --fault-count 1040 --job-count 5` ran them, with a 5 MB model, three replicas and
+equal shards. Each seed adds five faults to its 40. All 141 kinds of that catalog occurred, and 558 faults overlapped with others.
+
+The runs used etcd 3.4.23 and 32 Intel Xeon cores. Other work loaded the machine heavily: the load average was mostly between 18 and 46.
+The table leaves out overlapping faults, and those that must pause the run. "Killed" includes restarts and power losses; the command prints a
+row per kind.
+
+| Fault | Count | Median s | p90 s | Max s |
+|---|--:|--:|--:|--:|
+| A worker killed | 26 | 0.2 | 0.3 | 0.7 |
+| A worker paused | 17 | 0.2 | 0.3 | 0.5 |
+| Hostile workers | 82 | 0.3 | 0.4 | 1.2 |
+| An aggregator killed | 24 | 0.3 | 0.5 | 0.8 |
+| An aggregator paused | 20 | 2.0 | 2.3 | 2.5 |
+| A replica killed | 28 | 0.2 | 0.4 | 0.4 |
+| A replica paused | 22 | 0.2 | 0.4 | 0.6 |
+| The leader killed | 27 | 0.4 | 0.7 | 1.1 |
+| The leader paused | 21 | 2.4 | 2.7 | 3.6 |
+| Any coordinator killed | 9 | 0.3 | 0.4 | 0.5 |
+| Any coordinator paused | 2 | 0.1 | 0.1 | 0.1 |
+| etcd's leader killed | 9 | 1.3 | 2.2 | 4.1 |
+| etcd's leader paused | 4 | 1.4 | 1.6 | 1.6 |
+| Any etcd member killed | 8 | 0.9 | 1.6 | 1.6 |
+| Any etcd member paused | 4 | 0.8 | 1.5 | 1.6 |
+| The log rolled back along with a replica | 4 | 2.5 | 3.1 | 3.2 |
+| An old disk on every etcd member | 4 | 2.2 | 2.4 | 2.5 |
+| A replica's disk | 28 | 0.2 | 0.5 | 2.3 |
+| An etcd member's disk | 18 | 0.5 | 1.4 | 1.4 |
+| A leader resumed behind its replicas | 6 | 3.0 | 3.6 | 3.7 |
+| A site loses power | 5 | 0.4 | 1.6 | 1.8 |
+| A site paused | 4 | 3.2 | 3.3 | 3.4 |
+| A site cut off | 3 | 3.3 | 3.4 | 3.4 |
+| A site cut off one-way | 5 | 3.8 | 3.8 | 3.9 |
+| A flapping site | 3 | 3.2 | 3.9 | 4.1 |
+| One link cut | 4 | 3.2 | 3.3 | 3.3 |
+| Packet loss | 5 | 0.8 | 1.0 | 1.0 |
+| A site limited to 8 Mbit/s | 4 | 3.9 | 6.1 | 6.3 |
+| A clock jump | 5 | 0.1 | 0.2 | 0.3 |
+| A wrong cluster file | 54 | 0.2 | 0.9 | 2.4 |
+| A change of the quorum or the replicas | 15 | 0.2 | 0.6 | 0.8 |
+| An interrupted or damaged archive | 6 | 0.2 | 0.3 | 0.4 |
+
+**Release 0.1.0 missed the target on overloaded cores.** With six clusters on seven cores, a lost leader added up to 10.0 s, and 18.2 s with
+five replicas: its successor waited seconds for a core, and lost its lease too. Give coordinators cores of their own.
+
+### Separate machines
+
+On release 0.1.0, five runs of 12 workers spanned four sites linked at 1 Gbit/s with round trips of 30 to 80 ms. Each had its own virtual
+machines of one or two cores: 8 for a 4 MB model, and 12 for the 100 MB model, with two aggregators per site. Their median
+rounds took 1.8 and 8.4 s. Power losses really dropped unsynced writes, disks were really full, and the system clock jumped.
+The runs ended with a power loss on all machines, after which the disks were read. A cell is the largest added time in seconds, and
+in parentheses the number of faults. Seeds 880 and 881 had unequal shards. The other three ran on an earlier build, without the shard cap's
+exemption, the factor `k` or `check_drift_gain`.
+
+| Fault | 4 MB | 100 MB |
+|---|--:|--:|
+| The leader killed | 0.9 (5) | 1.5 (2) |
+| The leader paused | 3.2 (5) | 2.6 (3) |
+| Another process killed or paused | 2.8 (26) | 1.3 (14) |
+| A hostile worker | 2.8 (17) | 0.6 (6) |
+| One disk: empty, old, damaged, full or slow | 2.7 (24) | 2.6 (9) |
+| A clock jump of 30 days, or 2% packet loss | 0.3 (5) | 3.5 (3) |
+| A machine loses power, is paused or is cut off | 4.4 (9) | 3.3 (6) |
+| A site loses power, is paused or is cut off, also one-way | 4.7 (15) | 5.4 (10) |
+| One link cut | 3.9 (3) | 6.2 (2) |
+| P4: two sites cut from the other two for 20 s | 21.0 (3) | 18.4 (2) |
+| P4: two replicas' machines without power for 20 s | 29.3 (3) | 28.8 (2) |
+| All machines without power for 3 s | 17.8 (3) | 27.4 (2) |
+
+A fault is also charged with the round after it, which sometimes met the next fault; that is the hostile workers' 2.8 s and the clock
+jump's 3.5 s. The processes' faults were scripted per run, and each fault of machines and links hit all runs of a build at once. After the
+power loss on all machines, most of the time went to restarting the workers and, at 100 MB, to their download. That is a snapshot and
+every later round: 15 rounds, the most possible, for the 27.4 s.
+
+### Soak
+
+`python -m benchmarks.soak` compares rounds 100 to 200 with rounds 900 to 1,000. Measured on release 0.1.0 on seven busy cores, with a
+4 MB model, 219 killed workers and 2,916 cut connections, **etcd's memory misses the target** of 10% growth:
+
+| Servers | Warm MiB | Final MiB | Largest memory growth | Largest descriptor growth |
+|---|--:|--:|--:|--:|
+| Coordinators | 73 to 84 | 74 to 87 | 4% | none |
+| Aggregators | 85 to 87 | 87 to 88 | 2% | 2% |
+| Replicas | 99 to 108 | 99 to 112 | 4% | 9% |
+| etcd members | 16 to 18 | 18 to 20 | 16% | none |
+
+A run on overloaded cores was worse: etcd grew by up to 22%, and one replica's descriptors by 16%, from 43 to 50, where
+they stayed from round 300 on. Both are bounded. etcd keeps its last 5,000 to 10,000 log entries in memory, one per round, so with
+records of 256 workers a member levels off below 90 MiB. For the connection pools, see [the journal](server-memory.md).

@@ -36,7 +36,7 @@ of 0.2. On `long-tail` it also costs 4 points of the worst class, and up to 1.1 
   attackers that held such shards cost 6 to 19 points ([journal](shard-weights.md), tuning seeds).
 - Backdoors are not prevented: ours succeeds at full trust. Also, the sketch's seed must stay secret.
 - The figures are simulated, on models of at most 15,000 parameters. One weak attack was
-  [confirmed on real machines](../docs/whole-job.md).
+  [confirmed on real machines](whole-job.md).
 - Strengths were searched on seed 0, at 64 x 100 (the suite `strengths`), and for the most harmful attacks at 256 x 300
   (`headline-strengths`). The other fleets and tasks had one to three strengths, so their worst case may be higher. The
   search's worst single runs on `mixture` lost 3.2 at 64 x 100 and 2.3 at 256 x 300.

@@ -34,7 +34,7 @@ depending on the machine. The median round took 3.0 s, of which 0.35 s summed an
 
 ## The full runs
 
-Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. docs/whole-job.md has the fault-free runs' figures.
+Commit 3571472, seed 10, three runs at the same time on 312 cores; none was repeated. [The last section](#results-of-release-010) has the fault-free runs' figures.
 The fault schedule was fixed before the first fault, by wall-clock time. The checker found no violation in 717,000 events.
 `long-tail` ran later, once and alone, on commit 9dc4412 and 72 cores: no violation in 240,000 events.
 
@@ -108,3 +108,42 @@ Measured on real machines, one run each, with a fixed outer gain of 8.7 and Batc
 
 `long-tail` ends 0.47 behind its simulation, more than that noise; the other runs are within 0.25 of theirs.
 The attack is weak enough to pass the filter: the attackers' mean trust was 0.95, and the honest workers' 0.98.
+
+## Results of release 0.1.0
+
+Measured on real machines (AMD EPYC) with early builds of release 0.1.0, one run for each column. The runs precede the current outer step, filter and BatchNorm,
+so their accuracies are [above](#accuracy-under-the-first-recipe). [Accuracy](../docs/accuracy.md) has the current, simulated ones.
+
+| | `mixture`, attackers and faults | `mixture`, fault-free | `cnn`, fault-free | `long-tail`, fault-free |
+|---|--:|--:|--:|--:|
+| Violations of P1 to P4 | 0 | 0 | 0 | 0 |
+| Utilization | 68% | 72% | 73% | 72% |
+| Wall time, s | 962 | 916 | 903 | 915 |
+| Median round, s | 3.03 | 3.03 | 2.98 | 3.02 |
+| Sync time, median / p99, s | 0.65 / 2.20 | 0.65 / 0.88 | 0.61 / 0.84 | 0.61 / 0.84 |
+| Mean steps per update | 458 | 456 | 455 | 450 |
+| Q; fewest contributors | 142; 192 | 142; 256 | 141; 256 | 142; 256 |
+| Updates included; refused as late | 75,520; 128 | 76,800; 0 | 76,800; 0 | 76,800; 0 |
+
+Utilization is low because a round has only 2.2 s of compute. [Performance](../docs/performance.md) has it for 13 s and 100 MB.
+
+| Fault | From round | Added to that round, s | Effect |
+|---|--:|--:|---|
+| The leader's machine loses power for 30 s, with its aggregator, replica and etcd member | 54 | 1.6 | No update was lost. |
+| A site without attackers is cut off for 60 s | 95 | 1.6 | 20 rounds had 192 contributors. The round in which the link returned took 1.3 s more. |
+| Two sites are cut off from the other two for 15 s | 153 | 15.0 | Training paused: no quorum. |
+| Two of three replicas are paused for 15 s | 187 | 14.5 | Training paused: no storage majority. |
+
+Two more runs with attackers and faults, under a stricter filter that was not kept, had no violation.
+In the second, the site that was cut off held the leader, and the cut added **6.1 s**: within the target of 10 s, but over the aim of 5 s.
+
+- **Training.** The tasks, batches and stragglers of [the simulator](../docs/accuracy.md#method): H = 500, 300 rounds, seed 10.
+  Steps are slowed to 2.2 s a round for the median worker, so that several workers can share a core.
+- **Machines.** Each site has a server machine of 2 cores and two worker machines of 8 cores. `cnn` has five worker machines
+  in each site, and sites of 65, 65, 65 and 61 workers. Links are those of [the reference benchmark](../docs/performance.md#the-reference-benchmark).
+  The fault-free `mixture` and `cnn` runs shared them, each sending under 5 MB per site and round. Traffic passes through
+  tunnels that use the machines' cores, and the processors' speeds differ. TLS, fsync and etcd are on.
+- **Attack.** 25 workers of one site add the same random direction, 0.06 spreads long, to their own updates in every round.
+  The [more harmful colluding attacks](../docs/robustness.md) read the honest updates, and are only simulated.
+
+The marked tensor had 262,400 values near 1e-9, and the model three slices.
