@@ -1,4 +1,8 @@
-"""What a run left out of its plan. journal/run-outcome.md explains the threshold."""
+"""What a run left out of its plan. journal/run-outcome.md explains the threshold.
+
+Sites that are absent because their workers send invalid contributions cause only a warning, if they have at most f
+workers together. So do contributions with under half of `local_steps` on average.
+"""
 
 from dataclasses import dataclass
 from statistics import median_high

@@ -1,4 +1,8 @@
-"""The forms that `--finish-by` takes."""
+"""The forms that `--finish-by` takes.
+
+A local time that daylight saving skips means the moment of the change, and one that it repeats means the next
+occurrence. Repeating the same duration, such as `8h`, keeps the run's original deadline.
+"""
 
 import bisect
 import re

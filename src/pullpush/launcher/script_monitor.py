@@ -1,4 +1,13 @@
-"""Restarts training scripts that hang, and judges how they have exited. journal/worker-status.md."""
+"""Restarts training scripts that hang, and judges how they have exited. journal/worker-status.md.
+
+The default step timeout doubles with each restart that it causes. A shorter timeout does not apply to a script's first
+step, which may compile the model. No timeout applies before the loop or after it, and waiting for the servers counts
+only if the process is frozen. An `ArrayWorker` reports a step through `is_round_over`; without that call, the timeout
+covers a whole round. A script that has not begun its loop 30 minutes after the run has finished is killed.
+
+If a wrapper hides the status file, only the run's end decides: before it, a failure is a crash and an exit with 0 is
+early; after it, a failure gives exit code 10.
+"""
 
 import time
 from collections.abc import Callable, Sequence

@@ -1,4 +1,8 @@
-"""Why `demo`, `run` or `wait` failed: a file beside the cluster file, for readers while no coordinator leads."""
+"""Why `demo`, `run` or `wait` failed: a file beside the cluster file, for readers while no coordinator leads.
+
+It ends `log --follow` and evaluators until the run resumes. `demo` and `run` remove it when they start, and a reader
+when it sees a later round. A missed deadline counts neither once it has been moved nor while a replica answers.
+"""
 
 import contextlib
 from collections.abc import Iterator

@@ -1,4 +1,8 @@
-"""launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does."""
+"""launch.json: the options that define a local run, so that repeating a command resumes it and nothing else does.
+
+A changed `--initial-model` file is refused. So is a finished run if a `.py` file in its command has changed; imported
+modules and data are not compared.
+"""
 
 from collections.abc import Mapping
 from os.path import isfile

@@ -1,4 +1,9 @@
-"""Keeps a repeated `run` from ignoring another initial model. journal/exact-resumption.md."""
+"""Keeps a repeated `run` from ignoring another initial model. journal/exact-resumption.md.
+
+The script starts once, up to its `Worker(...)`, and the hash of that model is compared with round 0. If they differ and
+no round has been trained, the run starts from the new model, and the earlier round 0 moves to `untrained-*`. `--resume`
+skips that start of the script, so it also helps if worker 0 fails or blocks before its `Worker(...)`.
+"""
 
 import shutil
 import tempfile
