@@ -1,4 +1,9 @@
-"""Implements `Client.archive`."""
+"""Implements `Client.archive`.
+
+If the cluster file has an edit that the run ignored, the archive's `cluster.toml` gets the values of round 0. A second
+`archive` to the same directory waits for the first, on file systems that have `flock`. Chained URLs and `memory://` are
+refused, since reading them back proves nothing.
+"""
 
 from __future__ import annotations
 

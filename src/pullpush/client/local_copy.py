@@ -1,6 +1,9 @@
 """Finds the rounds that a run's own directory holds, which `verify` must check even while servers answer.
 
 The cluster file in a backup names the original's servers, so their answers say nothing about the backup.
+
+A run that was stopped inside a commit can have its newest round on a minority of the replicas. No command reads that
+round until the run resumes.
 """
 
 import os

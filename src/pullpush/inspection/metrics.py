@@ -1,4 +1,8 @@
-"""Prometheus metrics of a whole run."""
+"""Prometheus metrics of a whole run.
+
+The exporter reads the servers every 5 s, and a scrape gets the last reading. "Recent" means the last 20 rounds. While
+the run's directory or credentials are missing, or its rounds are damaged, it serves only the state `no-leader`.
+"""
 
 import contextlib
 import sys

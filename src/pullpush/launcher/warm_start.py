@@ -1,6 +1,8 @@
 """Fits a checkpoint to today's model, and says which values came from it. See journal/warm-start.md.
 
 Only the differences that new classes explain are accepted. Any other one more likely means a wrong file.
+
+The weights may be under a key such as `state_dict` or `model`, and their names may have a prefix such as `module.`.
 """
 
 import itertools

@@ -1,4 +1,9 @@
-"""Replays a run from round 0, to prove that its stored files reproduce every committed model."""
+"""Replays a run from round 0, to prove that its stored files reproduce every committed model.
+
+`verify` reads a directory from the disk, not from the page cache, and in a one-host run's directory only the rounds on
+a majority of the replicas count. If the rounds are on other hosts, it reads the servers, and a file is a defect once
+every replica reports its copy as damaged. The JSON output names what was read in `source`.
+"""
 
 from collections.abc import AsyncIterator, Iterator, Sequence
 from functools import partial

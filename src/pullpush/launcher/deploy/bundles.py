@@ -1,4 +1,12 @@
-"""One directory per host and role, with the cluster file and only the credentials and the model that it needs."""
+"""One directory per host and role, with the cluster file and only the credentials and the model that it needs.
+
+Every bundle has `host.name`. A worker host or spare has `ca.pem` and one certificate, which names the host. An
+aggregator also has the secret `sketch.seed`. A coordinator or replica has both authorities' certificates, its own,
+`log-client.pem` and the initial model. An etcd member has both authorities' certificates and its own, and the
+operator's if its host has no other server. Every server host has `run.id`, by which `server` recognizes its data
+directory, and `versions`, the cluster file as of each `init`. Only the operator's directory has the signing keys
+`ca.key` and `etcd-ca.key`.
+"""
 
 import dataclasses
 import filecmp

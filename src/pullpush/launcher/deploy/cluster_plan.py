@@ -1,4 +1,9 @@
-"""Turns the options of `pullpush init` into a cluster file."""
+"""Turns the options of `pullpush init` into a cluster file.
+
+`--template` takes all but `finish_by` and `batch_norm_start` from an earlier run. A worker host of both runs keeps its
+number of workers and its shard sizes; drains and takeovers do not pass to the new run. If the template's run was
+exported or archived, and a time such as `06:00` would be that run's own deadline again, it means the next day's.
+"""
 
 import itertools
 import os

@@ -1,4 +1,8 @@
-"""Gives the run an edit of the operator's cluster file: at once if it has a leader, and else through the bundles."""
+"""Gives the run an edit of the operator's cluster file: at once if it has a leader, and else through the bundles.
+
+In the bundles, new addresses count at once. The rest applies when a coordinator gets its bundle, and `status` has the
+cause if the leader then refuses it. A file that lacks an edit from another operator's directory is refused.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,14 @@
-"""`pullpush check`: the faults of a deployment that can be found before its run starts."""
+"""`pullpush check`: the faults of a deployment that can be found before its run starts.
+
+An error is a fault that would stop the run: the loss of one of three or more sites would lose the quorum, a majority or
+the last coordinator or aggregator; a certificate expires before `finish_by`; the servers hold another run; a server
+does not answer; or the remaining rounds do not fit on a disk. Small margins are warnings: 30 days for a certificate, 10
+s for a clock or for one aggregate on a link, and 20% for a disk.
+
+Link rates are measured between an aggregator of each pair of sites, or between the first three hosts of a single site.
+Each probe sends up to 90 MB. The disk estimate uses the settings of round 0, and assumes that no more rounds are
+skipped.
+"""
 
 import asyncio
 import contextlib

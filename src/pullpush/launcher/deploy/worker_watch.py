@@ -1,4 +1,10 @@
-"""What `pullpush workers` does about its scripts, given their status and the leader's answers."""
+"""What `pullpush workers` does about its scripts, given their status and the leader's answers.
+
+After the deadline, the command exits once five to ten minutes have passed without a commit: with code 7 if a leader
+says so, and with 3 if none answers. If the run has ended and the servers are stopped, it ends the scripts that still
+need them after the same time. If no script of the host has reported at all, they are ended only after the deadline,
+with code 10.
+"""
 
 import time
 
