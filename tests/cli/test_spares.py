@@ -51,9 +51,9 @@ class Deployment:
             shutil.copytree(self.path.with_name("bundles") / host, self.directory / host)
         return self.directory / host
 
-    def start_hosts(self, *hosts):
+    def start_hosts(self, *hosts, **options):
         for host in hosts:
-            launcher = start_pullpush("workers", self.copy_bundle(host), "--", *self.command)
+            launcher = start_pullpush("workers", self.copy_bundle(host), "--", *self.command, **options)
             self.launchers[host] = self._stack.enter_context(launcher)
 
     def kill_host(self, host):
@@ -62,6 +62,11 @@ class Deployment:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
         self.launchers[host].wait()
+
+    def has_script_process(self, host):
+        processes = (process.info for process in psutil.process_iter(["ppid", "cmdline"]))
+        pid = self.launchers[host].pid
+        return any(info["ppid"] == pid and ENDLESS_SCRIPT in (info["cmdline"] or ()) for info in processes)
 
     def wait_for_contributors(self, hosts):
         """Returns the first record in which exactly the indices of `hosts` contribute, each from that host."""
@@ -95,17 +100,12 @@ def test_spare_ends_a_pause_and_the_former_host_waits_until_that_spare_is_lost(d
     deployment.start_hosts("spare")
     assert deployment.wait_for_contributors({0: "gpu-0", 1: "spare"}).quorum == 2
 
-    deployment.start_hosts("gpu-1")
-    launcher = psutil.Process(deployment.launchers["gpu-1"].pid)
-    wait_until(lambda: any("-c" in child.cmdline() for child in launcher.children()))
+    log_path = deployment.directory / "gpu-1.log"
+    with log_path.open("w") as log_file:
+        deployment.start_hosts("gpu-1", stderr=log_file)
+    wait_until(lambda: "started worker-1" in log_path.read_text())  # The process may end between two polls.
     deployment.edit_file("[run]", "[run]\ndeadline_seconds = 30")  # The file still lists the former host.
-    wait_until(
-        lambda: (
-            not any(
-                sys.executable in child.cmdline() and ENDLESS_SCRIPT in child.cmdline() for child in launcher.children()
-            )
-        )
-    )
+    wait_until(lambda: not deployment.has_script_process("gpu-1"))
     assert deployment.get_hosts().taken_over == {"spare": [1]}
     deployment.kill_host("spare")
     deployment.wait_for_contributors({0: "gpu-0", 1: "gpu-1"})

@@ -42,9 +42,10 @@ def test_run_goes_on_unchanged_after_finish_by_has_passed(tmp_path, monkeypatch)
 
 
 def test_late_run_shortens_its_rounds(tmp_path, monkeypatch):
-    options = {"round_count": 100, "finish_in_seconds": 50_000, "step_seconds": 10, "max_round_count": 5}
+    """The time allows 50.25, 50.77, 51.29 and 51.82 steps. Only 280 s of real time in a round would change a count."""
+    options = {"round_count": 100, "finish_in_seconds": 4_975_000, "step_seconds": 1000, "max_round_count": 5}
     step_counts, commits = run_rounds(tmp_path, monkeypatch, **options)
-    assert step_counts == [100, 50, 51, 51, 52]
+    assert step_counts == [100, 50, 50, 51, 51]
     assert [commit.schedule_round for commit in commits] == [1, 2, 3, 4, 5]
 
 
