@@ -1,4 +1,10 @@
-"""Makes BatchNorm layers train on the fleet's statistics, which under label skew differ from a batch's."""
+"""Makes BatchNorm layers train on the fleet's statistics, which under label skew differ from a batch's.
+
+A layer whose inputs have a mean of several deviations uses only its batch's statistics and the worker's offset. Nearly
+dead channels train as in plain BatchNorm, and so does a whole layer after a ReLU if over 15% of its channels are nearly
+dead. A subclass that updates `running_mean` itself trains on its own statistics, and may be refused under
+`torch.compile`. One that passes slices of its buffers to `batch_norm` is refused.
+"""
 
 from collections.abc import Mapping
 from dataclasses import dataclass

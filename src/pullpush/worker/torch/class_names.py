@@ -1,4 +1,9 @@
-"""Reads the label index of each class name from a loader's dataset."""
+"""Reads the label index of each class name from a loader's dataset.
+
+A shard may lack classes if the others keep their indices. A worker stops if more than f workers contradict it, and at
+least half of those with that class or index. Lists of over 4,096 classes, or with names of over 100 bytes, must be
+equal.
+"""
 
 from collections.abc import Iterable, Iterator, Mapping
 

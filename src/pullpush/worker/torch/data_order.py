@@ -1,4 +1,9 @@
-"""Decides which batch a worker takes next, and seeds its augmentation and its step. See journal/data-order.md."""
+"""Decides which batch a worker takes next, and seeds its augmentation and its step. See journal/data-order.md.
+
+A worker that takes more batches than `batches_per_step` states moves to other shuffles. A fixed order or a function
+cannot, and repeats the excess after a restart. Batches arrive in the sampler's order, even with `in_order=False`. A
+sampler without `set_epoch` may count its epochs, so a restart draws the indices of all earlier epochs from it again.
+"""
 
 from collections.abc import Generator, Iterable, Mapping
 from dataclasses import asdict

@@ -1,4 +1,9 @@
-"""Notices that local training has diverged or stalled, and says what must be reset."""
+"""Notices that local training has diverged or stalled, and says what must be reset.
+
+A `GradScaler`, or a loop that skips non-finite losses, keeps a diverged model's weights finite. The worker resets as
+for NaN if the scale falls below 2^-24, or if the loop has skipped 256 batches in a row and the largest weight has grown
+a hundredfold in the round, to above 100.
+"""
 
 from collections.abc import Iterable, Mapping
 from typing import Literal

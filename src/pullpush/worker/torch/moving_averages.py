@@ -1,4 +1,8 @@
-"""Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md."""
+"""Makes a script's moving averages of the weights follow the committed models. See journal/moving-averages.md.
+
+The search for undeclared averages runs before the first two rounds, and then for 0.2% of the time. It needs a tensor of
+at least 16 values.
+"""
 
 import contextlib
 import gc

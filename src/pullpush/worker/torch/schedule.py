@@ -1,4 +1,11 @@
-"""Makes the learning rate a function of the committed round, so that joiners and partial workers agree."""
+"""Makes the learning rate a function of the committed round, so that joiners and partial workers agree.
+
+A scheduler from a checkpoint is moved to the committed round. Each group of the optimizer's state dict gets the entry
+`pullpush_schedule_round`, so that a checkpoint from round 1 is recognized on any host. Setting only `lr` after loading
+one is refused if a schedule from the old `initial_lr` passes through that rate: a restarted worker could not tell it
+from a checkpoint. `add_param_group` is refused under a torch scheduler, since the group's rate would depend on when
+each worker started.
+"""
 
 import contextlib
 import copy

@@ -2,6 +2,10 @@
 
 Stepping a torch scheduler through a million steps takes seconds, and its last bits depend on the initial rate. Its
 parameters determine the same factors exactly. See journal/schedule-agreement.md.
+
+Initial rates may differ between workers, and `eta_min` along with them. A scheduler class of the user's is compared
+round by round. A worker that differs from at least half of a round's workers, and from more than f, raises ConfigError
+after two such rounds.
 """
 
 import math

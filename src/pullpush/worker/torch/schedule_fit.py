@@ -1,4 +1,10 @@
-"""Checks that a scheduler is sized for the run, from its parameters: replaying a million steps would take too long."""
+"""Checks that a scheduler is sized for the run, from its parameters: replaying a million steps would take too long.
+
+A scheduler does not fit if a cosine or one-cycle schedule ends before the run or its next phase; if a decay ends, or a
+stepwise decay begins, beyond 1.5 times the run's length; if a warm-up or a phase's start lies beyond the run's end; if
+the rate is zero for more than the last tenth of the run; or if, in the first tenth, a stepwise or exponential decay
+reaches 1%, or a linear decay or a `LambdaLR` reaches a floor below half of its peak.
+"""
 
 import contextlib
 import itertools
