@@ -112,9 +112,22 @@ def test_warm_start_on_other_images(tmp_path, pretrained_resnet):
     assert measure_accuracy(train_in_worker(tmp_path, *arguments, local_steps=100), transform) > expected - 0.05 > 0.85
 
 
-@pytest.mark.parametrize("local_steps", [50, 100])
-@pytest.mark.parametrize("transform", [lambda x: 0.225 * x + 0.45, lambda x: x + 3], ids=["unit-range", "shifted"])
-def test_warm_start_on_another_input_range_needs_a_reset(tmp_path, pretrained_resnet, transform, local_steps):
+@torch.no_grad()
+def create_shift(model, mean_error):
+    """Moves the first layer's median channel by `mean_error` deviations, since the weights depend on the CPU."""
+    errors = model[0](torch.ones(1, 3, 8, 8)).mean((0, 2, 3)) / model[1].running_var.sqrt()
+    return lambda images, shift=mean_error / errors.abs().quantile(0.5): images + shift
+
+
+SMALL_SHIFT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ACCURACY-500: it is not refused")
+
+
+@pytest.mark.parametrize(
+    ("mean_error", "local_steps"),
+    [*itertools.product([None, 0.6], [50, 100]), pytest.param(0.42, 50, marks=SMALL_SHIFT)],
+)
+def test_warm_start_on_another_input_range_needs_a_reset(tmp_path, pretrained_resnet, mean_error, local_steps):
+    transform = create_shift(pretrained_resnet, mean_error) if mean_error else lambda images: 0.225 * images + 0.45
     arguments = copy.deepcopy(pretrained_resnet), create_batches(100, transform), 1e-5, create_cosine(100)
     expected = measure_accuracy(train_plainly(*arguments), transform)
     with pytest.raises(RunFailedError, match=r"round 1: .* do not fit .*-start reset.*-start keep"):
