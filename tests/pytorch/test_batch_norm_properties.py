@@ -116,7 +116,8 @@ def test_warm_start_on_other_images(tmp_path, pretrained_resnet):
 def create_shift(model, mean_error):
     """Moves the first layer's median channel by `mean_error` deviations, since the weights depend on the CPU."""
     errors = model[0](torch.ones(1, 3, 8, 8)).mean((0, 2, 3)) / model[1].running_var.sqrt()
-    return lambda images, shift=mean_error / errors.abs().quantile(0.5): images + shift
+    shift = mean_error / errors.abs().quantile(0.5)
+    return lambda images: images + shift
 
 
 SMALL_SHIFT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ACCURACY-500: it is not refused")
