@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 _THREAD_COUNT = 4
-_MIN_PART_OPERATIONS = 10**7
-"""Multiplications in a matrix product that take about a millisecond, or ten times as long as starting a thread."""
+_MIN_PART_OPERATIONS = 10**8
+"""Multiplications of a few milliseconds. With a tenth of this, the threads slowed the rules at 256 workers."""
 
 
 def run_in_parts(function: Callable[[slice], object], index_count: int, operation_count: int) -> None:

@@ -52,7 +52,7 @@ class NextModel:
         for index, name in slicing.channel_names.items():
             if name == "buffers":
                 slicing.channels[name].apply_aggregate(payloads[index], state.channel_values[name], buffers)
-        digest, squared_norm = blake3(max_threads=min(len(self._batches), _THREAD_COUNT)), 0.0
+        digest, squared_norm = blake3(), 0.0
         pending: deque[Future[tuple[Bytes, float]]] = deque()
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             for number, batch in enumerate(self._batches, 1):
