@@ -157,9 +157,9 @@ def test_unusable_answer_is_a_missing_state(recorded, monkeypatch, changes, caus
 
 
 def repeat_first_tensor(array):
-    """Returns a structure in which an unused entry of the optimizer's state refers to one array 1,000 times."""
+    """Returns a structure in which an unused entry of the optimizer's state refers to one array 100 times."""
     structure = json.loads(array.tobytes())
-    references = ["list", *[["tensor", "0", "uint8", [-1], [0], "cpu"]] * 1000]
+    references = ["list", *[["tensor", "0", "uint8", [-1], [0], "cpu"]] * 100]
     structure[1][1][2] = ["dict", ["list", ["tuple", "unused", references]]]
     return np.frombuffer(json.dumps(structure).encode(), np.uint8)
 

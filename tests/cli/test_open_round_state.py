@@ -41,9 +41,12 @@ def test_emptied_replica_beside_one_that_missed_the_state_keeps_it(cluster, chan
     cluster.processes["replica-2"].send_signal(signal.SIGSTOP)
     previous = getattr(wait_for_status(cluster, "replica-1", bool), field)
     change_state(cluster)
-    expected = getattr(wait_for_status(cluster, "replica-1", lambda status: getattr(status, field) != previous), field)
+    wait_for_status(cluster, "replica-1", lambda status: getattr(status, field) != previous)
     kill_roles(cluster, "coordinator")
     cluster.processes["replica-0"].kill()
+    # Until the coordinators are killed, a failover can store the same value with a higher ballot.
+    expected = getattr(wait_for_status(cluster, "replica-1", bool), field)
+    assert expected != previous
     remove_disk(cluster, "replica-1")
     cluster.processes["replica-2"].send_signal(signal.SIGCONT)
     cluster.processes["replica-1"].start()
