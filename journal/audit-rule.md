@@ -1,7 +1,7 @@
 # The audited rule
 
 [audit-leader.md](audit-leader.md) explains how a leader uses this rule, and
-[audit-attacks.md](audit-attacks.md) has the results. Every accuracy here is simulated.
+[audit-attacks.md](audit-attacks.md) has the results. Every accuracy here is simulated. This page describes version 1; [taking-back.md](taking-back.md) has the changes of version 2.
 
 ## Problem
 

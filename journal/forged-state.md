@@ -70,6 +70,8 @@ The chosen form leaves every later round as it was. With the form above it, thre
 
 ## Open
 
+Version 2 of the rule orders a reset if a probe explains almost nothing: see [taking-back.md](taking-back.md).
+
 - An attacker with such a state is held, but only a random pick of the forging round convicts it.
 - The data's position is taken from the worker's state, so an attacker can choose among its own shard's batches.
 - The probe looks at the whole update. A forged state that shifts one small tensor passes it, and earns the tensor filter's exemption.

@@ -57,7 +57,8 @@ These options were compared on that run, so seed 74 is not unused at that size.
 | Only a quarantine of such workers in every alert | 27 | 233 |
 | A spare at the first missing state (`replaces_at_first_missing_state`) | 21 | 62 |
 
-The last is best, and is off: each honest worker that loses a picked state would lose its index and use up a spare.
+With the chosen option, a worker that loses a state resembles its own signature, so an honest one is quarantined for the alert too. A crash per worker in 100 rounds still costs nothing measurable.
+The last option is best, and is off: each honest worker that loses a picked state would lose its index and use up a spare.
 
 ## Warm starts
 
@@ -82,7 +83,9 @@ Round 1 starts from a reset, so no state can be forged, and one replay does the 
 Real attackers showed that some state never decays: BatchNorm's anchors, forged once and withheld, replayed exactly to the end of the run.
 
 - A missing state now forces a reset.
-- A probe that explains under 6% of a bias forces one too. [forged-state.md](forged-state.md) had rejected any threshold, but a wrong decision costs only a reset, and no verdict. Probes are also made soon after a reset, or a worker could avoid them by resetting.
+- A probe that explains under 6% of a bias orders one too. Probes are also made soon after a reset, or a worker could avoid them by resetting.
+- **I assumed that a wrong order costs only a reset, and the simulator agreed. Real runs did not.** An order arrives during a round, so that contribution lost its weight: 1.2 to 2% of the work of 256 machines with three full steps a round (the cause was inferred). In a run with rounds of 8 steps, the resets added up and a spare replaced an honest worker.
+  Now the worker keeps its weight for three rounds, gets at most one order in 35, and such resets do not add up. The price is that forgers are no longer replaced for them: with two latent strikes, 16 of 25 were removed in 150 rounds in place of all, at the same loss.
 - Random picks follow the scores, up to a factor of 8, since a pinned round is predictable. By itself this changed the loss to two latent strikes by 0.1 at 64 workers, which is noise; a unit test shows the share of the picks.
 - A wrong correction no longer cancels that worker's other audits, and the second one removes its weight for good.
 
