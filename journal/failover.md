@@ -101,3 +101,6 @@ The 4.0 was a wrong first version, which checked the other hosts only once: the 
 
 Two changes need latency to show, and were not measured. A standby campaigns as soon as a majority suspects the leader, and not at its next poll, up to 0.2 s later. An elected one opens its connections to the aggregators while it recovers, which saves two round trips.
 A takeover still has about 20 round trips in sequence (counted): four requests to etcd, two reads of the replicas, the promise and the membership twice each, the stored failure, and the aggregators' reports. That is 1 s at 50 ms, which these runs lack.
+
+On real machines with the reference job, every process of the leader's host was frozen at peak traffic, once. That added 6.1 s: 3.4 s until the next leader, and 4.3 s from there to the commit, with all 256 workers.
+A frozen host's kernel still answers, so the timeouts of 2 s and the wait for its aggregator apply in full. The second part was not traced.

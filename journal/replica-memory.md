@@ -28,3 +28,7 @@ Measured on one loaded machine, at 8 bits and 300M parameters:
 | Peak of a chain alone over five rounds, bytes per parameter | 18.0 | 11.0 |
 | Peak of three replica processes, from round 0 to 5 | | 11.3 to 12.0 |
 | CPU time per round, without the write, s | 2.2 | 2.3 |
+
+The price is time after the last byte. At 25M parameters and without the write, a candidate took 0.05 to 0.06 s before and 0.08 to 0.12 s after, in three alternated runs on a machine with other tenants.
+On four quiet cores, 50M parameters take 72 ms, against 58 for the hash alone. More threads for BLAKE3 gained nothing, and batches of four million values lost a fifth to page faults.
+At 300M parameters the hash thus takes about 0.45 s (extrapolated), beside 1.0 to 1.7 s to write and fsync the aggregate on a shared disk. Writing each segment as it arrives would hide that, and was not built.

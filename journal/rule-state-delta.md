@@ -50,8 +50,10 @@ The mean difference is -0.06 points, which these runs cannot tell from zero. The
 
 ## On the replica
 
-`/prepare` writes only the delta. After the commit, a background task merges it with the previous state and removes both. The next `/prepare` waits for that, so a replica never holds a chain of deltas.
-A replica without the previous state refuses the delta before it fetches the aggregate, and gets the whole state until it has prepared a round. A refusal that was forgotten with the attempt would keep a slow replica off the fast path for good.
+The delta has a request of its own beside `/prepare`, and a replica's reply counts once both have succeeded. Inside `/prepare`, it kept the replica from fetching the aggregate until its last byte had crossed the site link.
+
+The replica writes only the delta. After the commit, a background task merges it with the previous state and removes both. The next delta waits for that, so a replica never holds a chain of deltas.
+A replica without the previous state refuses the delta, and gets the whole state until it has stored one. A refusal that was forgotten with the attempt would keep a slow replica off the fast path for good.
 
 The leader needs 22 ms at 1,000 workers to round and encode, and a replica 13 ms to merge (one loaded core). The leader does that after it has sent the aggregators' plans.
 
@@ -59,3 +61,23 @@ The leader needs 22 ms at 1,000 workers to round and encode, and a replica 13 ms
 
 Each slice's receipt has a sketch of 1,024 values, and 32 values for each of its tensors. They now have 16 bits with a scale for each row, so ResNet-50 in eight slices takes 29 KB for each worker in place of 54 (computed).
 8 bits would not do for the tensors' sketches, since audits follow each drift correction through them for 200 rounds. Adding a site's slices before they leave it would save 14 KB more, but needs a further hop and a rule for lost slices.
+
+## Results at 1,000 workers
+
+`sync_round local --together --workers 1000 --parameters 200000`, alternated three times on a 32-core machine whose host had other tenants. It predates the delta's own request. In the runs with an asterisk, the virtual cores waited for the host's for 5 to 19% of the time, and in the others for under 4%.
+
+| | Release 0.4.0 | With the delta, the faster rule and the early announcement | Target |
+|---|--:|--:|--:|
+| Sync time, median, s | 1.82*, 1.54, 2.25* | 2.06*, 1.31, 1.35 | **0.6** |
+| The slowest round, s | 2.04*, 1.75, 2.40* | 2.54*, 1.35, 1.48 | **0.9** |
+| Weighing, s | 0.54*, 0.43, 0.59* | 0.62*, 0.37, 0.37 | |
+| Seal to stored, s | 0.55*, 0.40, 0.53* | 0.27*, 0.20, 0.20 | |
+| MB out of the busiest site, computed from the plans | 71.6 | 20.1 | 28 |
+
+What stands in the way is serial: 0.47 s until the mean worker hears of the seal, 0.37 s of weighing beside the broadcast, 0.20 s to store, 0.05 s to commit, and about 0.2 s for one event loop to announce the commit and for the workers to verify it.
+With 25M parameters, the exchange adds 15 MB at 3 bits. So the leader's site would send 35 MB at 1,000 workers, and 46 MB in an audited run (computed), which misses 28.
+
+**4,096 workers were not shown to work.** Two runs on one machine with 128 GiB timed out. The one that was watched had filled the memory, changed its leader twice after 98 s, and committed no round in 370 s. That size needs several machines.
+
+An audited leader takes 0.6 s of CPU time a round with 256 mock workers and eight slices. On real machines it had used 99 s in ten rounds. About half of that fell into the auditors' self-test, during which every worker repeated `/join` twice a second, with a handshake each time.
+Workers now wait in one request. That gain was not measured on real machines.
