@@ -31,9 +31,9 @@ def compute_rates(round_number):
     return np.array([first_rate, 0.1 * (round_number > 15), 0.01 ** (round_number // 12 % 2)])
 
 
-def measure_errors(bits, forged_round=None, idle_round_count=0):
+def measure_errors(bits, forged_round=None, idle_round_count=0, site_count=0, seed=0):
     """Returns each audited worker's error by round. Workers miss rounds, reset and stop early at random."""
-    generator = np.random.default_rng(0)
+    generator = np.random.default_rng(seed)
     settings = AlgorithmSettings(upload_bits=bits[0], download_bits=bits[1])
     settings = resolve_settings(settings, worker_count=WORKER_COUNT, round_count=1500, local_steps=100)
     policy = AuditPolicy(suspect_score=1e30, suspect_share=0.0)
@@ -41,6 +41,7 @@ def measure_errors(bits, forged_round=None, idle_round_count=0):
     projection, state = Projection(1, BLOCK_TENSORS), create_state(WORKER_COUNT, 3)
     model = np.zeros(len(BLOCK_TENSORS) * BLOCK_SIZE, np.float32)
     residual = np.zeros(get_encoded_size(len(model), RESIDUAL_BITS), np.uint8)
+    site_residuals = [residual.copy() for _ in range(site_count)]
     biases = generator.standard_t(3, (WORKER_COUNT, len(model)))
     is_reset, spread, errors, corrections = np.ones(WORKER_COUNT, bool), 0.0, {}, {}
     for number in range(1, 61):
@@ -84,7 +85,13 @@ def measure_errors(bits, forged_round=None, idle_round_count=0):
         )
         audited_round = weigh_round(state, inputs, settings, policy, SECRET)
         state, spread, is_reset[sealed] = audited_round.state, audited_round.result.spread, False
-        update = compute_weighted_sum(payloads, bits[0], audited_round.result.weights[:, BLOCK_TENSORS], model.copy())
+        weights = audited_round.result.weights[:, BLOCK_TENSORS]
+        update = model.copy() if site_count else compute_weighted_sum(payloads, bits[0], weights, model.copy())
+        for site, site_residual in enumerate(site_residuals):
+            if len(rows := np.flatnonzero(sealed % site_count == site)):
+                total = compute_weighted_sum([payloads[row] for row in rows], bits[0], weights[rows], model.copy())
+                decode(encode_with_feedback(total, bits[1], site_residual, site_residual), bits[1], total)
+                update += total
         if settings.has_sum_feedback:
             decode(encode_with_feedback(update, bits[1], residual, residual), bits[1], update)
         else:
@@ -110,6 +117,12 @@ def test_honest_corrections_stay_within_the_tolerance(bits):
     errors = measure_errors(bits)
     assert len(errors) > 500
     assert max(errors.values()) < (1e-3 if bits == (32, 32) else 0.7)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_honest_corrections_pass_with_site_sums_of_3_bits(seed):
+    """WRONG-501"""
+    assert max(measure_errors((4, 3), site_count=4, seed=seed).values()) < 1
 
 
 @pytest.mark.parametrize("bits", [(4, 8), (32, 32)])

@@ -17,10 +17,11 @@ from pullpush.algorithm.settings import ResolvedSettings
 from pullpush.algorithm.shard_weights import compute_gain_factors
 from pullpush.algorithm.sketch import TENSOR_SKETCH_SIZE
 
-_QUANTIZATION_ERRORS = {3: 0.4, 4: 0.7, 8: 0.04, 32: 0.0}
+_QUANTIZATION_ERRORS = {3: 0.55, 4: 0.7, 8: 0.04, 32: 0.0}
 """By bits: the norm of a block's rounding error over its largest value, which is at most the block's norm. A correction
 is computed from the update before rounding, so no exact test exists. 3 bits are for aggregates with error feedback:
-their error is 0.2 of the norm, and twice that after a drop of the learning rate."""
+their error is 0.2 of the norm, and twice that after a drop of the learning rate. The site sums add as much in
+quadrature: see journal/bugs/wrong-501-site-sum-rounding.md."""
 _RESIDUAL_ROUNDING = 2**-8
 """The largest relative error of a bfloat16, in which a worker keeps its residual."""
 _ROUNDING_ERROR = 1e-4
@@ -137,7 +138,9 @@ def update_corrections(
     factors = gains.astype(np.float32), decays.astype(np.float32).ravel()
     _advance_corrections(stored_rows, workers.astype(np.int64), rows, aggregate, *factors)
 
-    norms = np.sqrt(np.square(aggregate, dtype=np.float64).sum(axis=1))
+    # A sketch can underestimate a norm by half, and site sums can cancel. The uploads' exact norms give a floor.
+    squared_floors = 2 * (np.square(weights, dtype=np.float64) * sealed.squared_norms).sum(axis=0)
+    norms = np.sqrt(np.maximum(np.square(aggregate, dtype=np.float64).sum(axis=1), squared_floors))
     bounds = _update_error_bounds(
         histories, inputs, settings, decays=decays, rates=rates, gains=gains, aggregate_norms=norms
     )
