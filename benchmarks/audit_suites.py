@@ -63,7 +63,7 @@ def _list_attacks(scenario: dict, progress: float, names=tuple(_ATTACKS), note: 
 
 def _list_full_size_rows(task: str) -> dict[str, dict]:
     scenario = _create_scenario(task, 256, 1500)
-    names = ("split shift", "absent")
+    names, backdoor = ("split shift", "absent"), ["backdoor with withheld states"]
     return (
         {"no attack": scenario}
         | _list_attacks(scenario, 0.0, ("split shift", "one at a time"))
@@ -73,6 +73,8 @@ def _list_full_size_rows(task: str) -> dict[str, dict]:
         | _list_attacks(scenario, 0.9)
         | _list_attacks(scenario, 0.9, ("withheld state", "absent"), "no spares", **_NO_SPARES)
         | _list_attacks(scenario, 0.9, ["backdoor under the allowance"], "in all sites", is_spread_out=True)
+        | _list_attacks(scenario, 0.9, backdoor, "auditors read all sites", are_auditors_per_site=False)
+        | _list_attacks(scenario, 0.9, backdoor, "a spare at once", replaces_at_first_missing_state=True)
     )
 
 

@@ -1,10 +1,40 @@
 # Attacks on the audited rule
 
-Everything here is simulated, with [the rule](audit-rule.md) as it was before real runs could select it. **It missed its targets against latent forged state, late backdoors from one site, a dominant shard, and on
-a warm start's new classes.** [forged-state.md](forged-state.md) has the later changes for the first and the last; these tables have not been run again since.
+Everything here is simulated. The first section is about [version 2](taking-back.md) of [the rule](audit-rule.md); all later ones are about version 1, whose runs are in `benchmarks/results/audits.jsonl` of release 0.4.0.
 
-`python -m benchmarks.audits SUITE --jobs 0` prints each table from `benchmarks/results/audits.jsonl`. With `--results` naming a new file and without `--jobs 0`, it runs the suite's rows, of which only those below have
-been run. `cnn` was run with the BatchNorm statistics of release 0.2.3. The rule was tuned on seeds 0 to 9.
+## Version 2
+
+`python -m benchmarks.audits SUITE --jobs 0` prints the stored runs, and docs/robustness.md has the summary. With `--results` naming a new file and without `--jobs 0`, it runs a suite.
+
+An audit takes its replayed rounds plus 0.2, and its verdict arrives 1.5 rounds later, which matches the real median of five rounds. A second replay also needs a witness. The auditors are 3.9% of the fleet at 256 workers; no other share was run.
+
+| Size | What ran | Result |
+|---|---|---|
+| 256 x 1,500 x 100, `mixture` | Fault-free on seeds 74 to 76, and `mean` on 74. From 90%: a backdoor with withheld states on three seeds, two latent strikes on three, and four other backdoors on seed 74. | At most 0.2 lost; backdoors gain at most 1.8. |
+| The same, `long-tail` | The same fault-free runs. From 90%: that backdoor and two latent strikes on three seeds; dead units, and withheld states and absence without spares on seed 74. One attacker at a time from round 1 on seed 74. | At most 0.3 lost, and 0.4 to absence. **0.33 behind `mean`.** |
+| The same, `cnn`, seed 74 | Fault-free and `mean`. From 90%: two backdoors, two latent strikes and dead units. | At most 0.5 lost. **The backdoor with withheld states gains 35**; 0.3 with auditors that read every site, and 0.1 with a spare at the first missing state. |
+| 64 x 200 x 100, `long-tail`, seed 75 | All 30 adaptive attacks from 70%. | 1.4 lost to dead units and to a forged correction; absence costs 0.5. **Backdoors under suspicion gain 63 and 32**, and the others at most 4. **0.6 behind `mean`**, and 0.0 on seed 74. |
+| The same with the preconditioner, seed 74 | Five attacks. | At most 0.6 lost; backdoors gain at most 4.5. |
+| 64 x 100 x 100, `mixture`, seed 74 | The catalog's 25 attacks from round 1, but for the one in the last round. | At most 0.7 lost. |
+| 20 x 1,500 x 100, seeds 74 and 75 | Five attacks from 90%. | 0.0 lost. **Backdoors gain 6 to 36.** |
+| The same on tuning seeds 3 and 9, with a dominant shard | Reversed updates from 70% and 90%, and absence from 90%. | At most 1.0 lost. |
+| 1,000 x 150 x 100, seed 74 | The backdoor with withheld states from 70%. | 0.2 lost; it gains 1.0. |
+| 40 x 1,900 x 500, `mixture`, seed 74 | That backdoor and two latent strikes from 90%. | 1.1 lost to the strikes; the backdoor gains 0.4. |
+| Honest minorities | A warm start on three seeds; a class of 4 of 256 workers; a crash per worker in 100 rounds. | **14, 9 and 9** behind `mean` on the new class; 3.9 on the rare class; 0.0. |
+
+**The runs are not all of the final code.** They use the method as it was before 3-bit sums became the default and workers kept bfloat16 residuals, so a rerun gives other bits and says more about the check of the corrections.
+The full-size fault-free runs of seeds 74 and 75, from which the late attacks continue, had verdicts 1.2 rounds sooner. All 256-worker runs but those with latent strikes or without spares, the later `long-tail` backdoors and the two remedies predate the grace period of a reset order.
+Two `mixture` backdoors without withheld states predate the fix for those.
+
+**Not run:** the night regime at 256 workers; seeds 75 and 76 of `cnn` and of `mean`; most attacks at full size, and any from 70%; any search over strengths or start times; an attacker that frames honest workers into the quarantine;
+whether 200 failures at 1,000 workers slow a long run through the cleared velocity. A full-size run takes 20 CPU-minutes, 55 on `cnn`, and about 100 in the night regime (computed).
+
+**What stands in the way.** An attacker under suspicion is found only by random picks, so it forges about 1 / (audit rate) rounds for each life, and the quarantine helps only once a few failures have formed a signature.
+With two auditors for 25 attackers, or a fleet of 64, that suffices for a backdoor. `long-tail` has now been 0.3, 0.0, 0.5 and 0.33 behind `mean` on four seeds, which suggests a real cost of the weight cap; a cap that passed audits lift is untried.
+
+## Version 1
+
+Version 1 missed its targets against latent forged state, late backdoors from one site, a dominant shard, and on a warm start's new classes. These tables predate [forged-state.md](forged-state.md). `cnn` was run with the BatchNorm statistics of release 0.2.3. The rule was tuned on seeds 0 to 9.
 
 ## The simulated auditors
 
