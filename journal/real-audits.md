@@ -23,6 +23,21 @@ Faults found no wrong conviction. Reading what a replay does differently from a 
 
 The first script now replays, and the second is refused before round 1.
 
+### Again for release 0.5.0
+
+The worker's state, the rule and the second replay had all changed. The machine ran five to nine times as many busy processes as it has cores. No replay differed in 11,405 audits under 353 faults.
+
+| Benchmark, recipe | Rounds | Faults | Audits passed | Other verdicts |
+|---|--:|--:|--:|---|
+| `audit_soak`, `sgd` | 238 | 87 | 823 | none, and no violation in the history |
+| `audit_soak`, `adam` | 159 | 96 | 537 | the same |
+| `honest_audits`, `sgd` | 825 | 71 | 3,517 | none |
+| `honest_audits`, `scaler` | 1,023 | 80 | 4,120 | 2 suspended, 1 retired |
+| `honest_audits`, `adam`, on a later revision | 457 | 19 | 2,408 | none |
+
+The three failures were states that did not arrive in two timeouts of 30 s. Killed workers of that run took 60 to 120 s to return. `audit_soak` spends most of its CPU time on restarts, so it was stopped early, and its histories were checked from the disks.
+Its scenarios `function`, `added-group` and `loader-workers` were not run again.
+
 ## Attackers
 
 Release 0.4.0 ran 64 workers on seed 70, with 6 attackers from round 1 and 4% of the contributions audited. The fault-free run reached 78.6%, `shift` 79.0, `label-flip` 78.6, `backdoor` 78.3, `forged-state` 78.4 and `withheld-state` 78.2.
