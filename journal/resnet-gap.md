@@ -46,3 +46,8 @@ Only the shuffle has closed the gap. Augmentation was not tried, because it answ
 it was not tried on `cnn`, whose sites differ in their inputs, or on a pretrained model, whose function it would change.
 
 The method was frozen after these runs.
+
+## At 256 workers
+
+On the unused seed 70, the audited run of 200 x 20 reached 89.0 (worst class 63.4) against 90.1 (71.6). The baseline's best point had been at the edge of its grid; half its rate with twice its weight decay gave 90.2 (70.4) on that seed.
+This machine has AVX2 only, and a run of `cnn` at 1,500 x 100 took it 63 minutes, and one of an MLP 24. That left no time for the night regime, or to tune the workers' rates at that size.

@@ -50,7 +50,7 @@ Means of seeds 70 and 71. Averaging, and DiLoCo on skewed shards at H = 500, hav
 | diloco | shuffled | 100 | 115 | 80: 1.92; 160: 0.14 |
 | diloco | shuffled | 500 | 36 | 30: 1.35; 60: 0.05 |
 | averaging | shuffled | 100 | >500 | 250: 1.53; 500: 1.08 |
-| averaging | shuffled | 500 | >75 | 75: 2.38 |
+| averaging | shuffled | 500 | 127 | 75: 2.38; 150: 0.56 |
 
 I expected twice DiLoCo's rounds under skew. With our loss and a tuned outer step it needs 1.3 to 1.5 times as many at 50 and 100 steps, and on shuffled data about as many as we do. So a factor of 2 must come mostly from the round time.
 The gap falls by about a point per doubling of the length, so 0.2 points of noise are 15% of a count.
