@@ -83,8 +83,9 @@ def test_certificate_expiry(tmp_path):
     assert [next(check_certificates(config, time)).level for time in times] == ["ok", "warning", "error"]
 
 
-@pytest.mark.parametrize(("free_bytes", "expected_level"), [(30e9, "error"), (40e9, "warning"), (50e9, "ok")])
+@pytest.mark.parametrize(("free_bytes", "expected_level"), [(22e9, "error"), (25e9, "warning"), (27e9, "ok")])
 def test_disk_space_for_a_night(tmp_path, free_bytes, expected_level):
+    """1,000 rounds at the 3 download bits of 256 workers need 9.8 GB, and their 63 snapshots 12.6 GB."""
     layout = Layout([TensorSpec("weight", "float32", (25_000_000,))])
     statuses = {"replica-0": ReplicaStatus(head=None, is_ready=True, problem=None, free_bytes=int(free_bytes))}
     (finding,) = check_disks(create_config(tmp_path), layout, statuses)
