@@ -21,11 +21,16 @@ One file per design decision, with the options that were tried and those that fa
 | | [input-preconditioner](input-preconditioner.md), [short-rounds](short-rounds.md) | Slower steps along each layer's strongest input directions; the outer gain of short rounds, and the choice of H |
 | | [commit-average](commit-average.md), [inner-muon](inner-muon.md), [distillation](distillation.md), [audited-weights](audited-weights.md) | An average of the last commits; three leads that were not adopted |
 | | [resnet-task](resnet-task.md) | The task `resnet`, and the runs at 256 workers |
+| | [resnet-gap](resnet-gap.md) | What the ResNet's gap is made of |
+| | [round-counts](round-counts.md) | Rounds to accuracy, against periodic averaging and DiLoCo |
+| | [earlier-accuracy](earlier-accuracy.md) | Accuracy with releases 0.1.0 to 0.4.0 |
+| | [shuffle](shuffle.md) | The shuffle |
 | Robustness | [filter](filter.md), [clipping](clipping.md), [sketch](sketch.md) | The aggregation rule and its inputs |
 | | [minorities](minorities.md), [whitening](whitening.md), [released-rule-results](released-rule-results.md) | Classes that few workers hold; a design that is not built; the first rule's figures |
 | | [shard-weights](shard-weights.md) | Exempting very large shards from the cap; the weighted drift gain |
 | | [independent-attack](independent-attack.md) | Attacks built against that rule |
 | | [cnn-under-attack](cnn-under-attack.md) | Why the CNN loses more, and what reduces it |
+| | [filter-steps](filter-steps.md) | The filter's steps, and which of them earn their code |
 | Servers | [architecture](architecture.md) | Where the average is computed, and what is stored |
 | | [commit-protocol](commit-protocol.md) | When a round is committed and exposed |
 | | [round-deadline](round-deadline.md) | When a round is sealed |
@@ -36,10 +41,16 @@ One file per design decision, with the options that were tried and those that fa
 | | [credential-separation](credential-separation.md) | Hosts with both roles, keys under Slurm, and revoked workers in templates |
 | | [transport](transport.md) | HTTP and WebSockets over mutual TLS |
 | | [slow-hosts](slow-hosts.md), [snapshot-catch-up](snapshot-catch-up.md) | Slow and cut servers; a replica that votes before it is complete |
+| | [retention](retention.md) | Deleting the rounds that an archive has verified |
 | Speed | [round-time](round-time.md) | The pipeline of a round |
 | | [aggregator-memory](aggregator-memory.md), [server-memory](server-memory.md) | Peak memory, and growth over a run |
 | | [baseline](baseline.md), [peer-benchmarks](peer-benchmarks.md) | The first whole version; tuning the peers fairly |
 | | [step-overhead](step-overhead.md), [rule-time](rule-time.md), [memory-passes](memory-passes.md) | The worker's cost per step; the rules' CPU time; passes over the model between rounds |
+| | [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
+| | [download-relay](download-relay.md) | Workers relay the download |
+| | [staggered-stops](staggered-stops.md) | Workers stop in turn |
+| | [rule-state-delta](rule-state-delta.md) | The rule's state as a delta |
+| | [replica-memory](replica-memory.md) | One copy of the state on a replica |
 | Interfaces | [pytorch-schedule](pytorch-schedule.md) | The learning rate follows the committed round |
 | | [pytorch-weight-copies](pytorch-weight-copies.md) | Optimizers that write their own copy of the weights back |
 | | [reader-integrity](reader-integrity.md), [run-outcome](run-outcome.md) | What a reader may return and replace; when a run counts as a success |
@@ -49,6 +60,7 @@ One file per design decision, with the options that were tried and those that fa
 | | [ranks](ranks.md), [frameworks](frameworks.md), [moving-averages](moving-averages.md) | DDP ranks as one worker; epochs, trainers and several optimizers; averages that follow the commits |
 | | [training-metrics](training-metrics.md), [compare](compare.md) | What a record stores of logged values; the every-step baseline of an unchanged script |
 | | [warm-start](warm-start.md), [object-storage](object-storage.md) | Checkpoints with other classes; archives and exports at URLs |
+| | [launching](launching.md) | Slurm, Kubernetes, and `init` without a GPU |
 | Contracts | [batch-norm-warm-start](batch-norm-warm-start.md), [batch-norm-outliers](batch-norm-outliers.md) | A calibration round keeps a warm start's function; one batch cannot ruin a run |
 | | [data-order](data-order.md), [carried-state](carried-state.md) | A cursor and seeds for each batch; what one round hands to the next |
 | | [schedule-agreement](schedule-agreement.md), [class-lists](class-lists.md) | What workers compare with each other |
@@ -62,6 +74,9 @@ One file per design decision, with the options that were tried and those that fa
 | | [membership-checker](membership-checker.md) | Checking changes of the membership under faults |
 | Audits | [audit-rule](audit-rule.md), [audit-attacks](audit-attacks.md), [forged-state](forged-state.md) | The rule for replay audits; simulated attacks; a state that was forged before the replayed rounds |
 | | [audit-leader](audit-leader.md), [auditor](auditor.md), [real-audits](real-audits.md) | Convictions, missing states and failovers; the worker's side, the self-test, and what convicted honest workers; runs with real attackers |
+| | [taking-back](taking-back.md) | What a failed audit makes possible |
+| | [worker-choices](worker-choices.md) | What a worker can still choose |
+| | [faulty-auditors](faulty-auditors.md) | Faulty auditors, and scripts that stop replaying |
 | Checks | [fault-checker](fault-checker.md), [fault-runs](fault-runs.md), [whole-job](whole-job.md) | Checking P1 to P4 from recorded histories |
 | | [operator-walkthrough](operator-walkthrough.md) | A night's run from the manual alone |
 | | [dependency-review](dependency-review.md), [pytorch-review](pytorch-review.md), [source-review](source-review.md) | The code, read against its dependencies and its manual |
@@ -418,6 +433,9 @@ One file per design decision, with the options that were tried and those that fa
 - [TEST-7: two fault tests expected exactly three contributions](bugs/test-7-delivered-before-kill.md)
 - [TEST-8: a test counted the connections of an aggregator that had no slice](bugs/test-8-late-aggregator.md)
 - [WRONG-281: `check` passed a differing cluster file right after the start](bugs/wrong-281-check-after-start.md)
+- [HANG-360: one worker's header stopped the whole run](bugs/hang-360-large-integer-in-a-header.md)
+- [HANG-480: an outgoing connection took the port of a local server](bugs/hang-480-ephemeral-port.md)
+- [WRONG-501: an honest drift correction failed its audit at 3 bits](bugs/wrong-501-site-sum-rounding.md)
 - [The open accuracy bugs](accuracy-open.md)
 - [A replica that was slow once stayed slow](bugs/hang-slow-replica-flooded.md)
 - [Suspected bugs of the commands that did not occur](refuted-launcher-leads.md)

@@ -164,3 +164,16 @@ every later round: 15 rounds, the most possible, for the 27.4 s.
 A run on overloaded cores was worse: etcd grew by up to 22%, and one replica's descriptors by 16%, from 43 to 50, where
 they stayed from round 300 on. Both are bounded. etcd keeps its last 5,000 to 10,000 log entries in memory, one per round, so with
 records of 256 workers a member levels off below 90 MiB. For the connection pools, see [the journal](server-memory.md).
+
+## Development builds of 0.5.0
+
+On one machine, which other work overloaded throughout. No safety check failed in any run.
+
+| Runs | Faults | Result |
+|---|--:|---|
+| The commit path's changes, seeds from 9300 | 225 | Clean. 90 of them came after the last change. Seed 9300 failed a liveness check, and was not repeated. |
+| Hostile relays (`--relay`) | 52 | Clean |
+| Retention | 28 | Clean |
+| An independent tester, with the relay on | 84 | Seeds 9902, 9905 and 9930 were clean. Seeds 9900, 9904 and 9920 lost leases and failed liveness checks, at a load of 230 to 310 on 32 cores. Overload is the likely cause, but that was not shown. |
+
+The same tester injected 41 kills and pauses into two audited runs with relays and retention. The attacker was convicted, no honest worker was, and both archives verified. Those runs found [WRONG-501](bugs/wrong-501-site-sum-rounding.md).

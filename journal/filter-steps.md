@@ -186,3 +186,7 @@ It also avoids BLAS, so that every CPU gives the same weights, and has more step
 | 256 | 21 | 29 |
 | 1,000 | 137 | 229 |
 | 2,000 | 548 | 711 |
+
+## The test of reversed updates
+
+Deleting the step lowered the honest workers' mean trust in that test from 0.969 to 0.861 on seed 0. On seeds 1 to 5 it stayed or rose, and the mean of the six went from 0.963 to 0.955. The test required 0.9 on seed 0 alone; on a second reader's advice it now requires 0.95 of that mean.

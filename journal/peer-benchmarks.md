@@ -226,4 +226,4 @@ Drift correction would work over any of these transports; none of the peers' run
 ## gloo on one-core workers
 
 On the fleet of [where-the-time-goes](where-the-time-goes.md), "gloo by site" in fp16 took 7.4, 8.6, 7.9, 7.8 and 10.4 s for rounds with a deadline of 2.5 s, so 5.4 s of each round is its exchange. On the machines above, where eight workers share a host and its loopback, it took 3.4 s.
-The manual gives the ratio for both, since the one core also carries the tunnels, and gloo sends about eight times our bytes through it.
+The manual gives the ratio for both, since the one core also carries the tunnels, and gloo sends about seven times our bytes through it.

@@ -324,8 +324,9 @@ def test_tensor_that_more_than_f_workers_train_keeps_its_weight():
     assert get_tensor_weights(train_head_on_three_workers)[:3, 0].min() > 0.95
 
 
-def test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size():
+def compute_trust_with_reversed_updates(seed):
     fleet = Fleet()
+    fleet.generator = np.random.default_rng(seed)
     biases = np.repeat(fleet.draw_sketches(10), 10, axis=0)[fleet.generator.permutation(100)]
     progress = fleet.draw_sketches(1)
     for progress_factor in [0.15] * 40 + [0] * 100:  # The agreement vanishes with the learning rate.
@@ -333,7 +334,12 @@ def test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_siz
         sketches[:10] *= -1
         trust = fleet.compute_weights(sketches).weight_fractions
         progress = fleet.draw_sketches(1)
-    assert trust[:10].max() < 0.05 and trust[10:].mean() > 0.85  # 0.86 to 0.99 on three seeds
+    return trust
+
+
+def test_reversed_updates_lose_their_trust_although_their_bias_has_an_honest_size():
+    trust = np.array([compute_trust_with_reversed_updates(seed) for seed in range(6)])
+    assert trust[:, :10].max() < 0.05 and trust[:, 10:].mean() > 0.95 and trust[:, 10:].mean(axis=1).min() > 0.85
 
 
 def get_exclusive_holder_weights(holder_count, edit_biases=lambda biases, progress: None):
