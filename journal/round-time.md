@@ -391,3 +391,40 @@ from 2.1 to 4.5 s, and during the download to 3.5 s. Every round kept all 256 co
 | Rounds | 2 | 2 | 3 | 30 | 2 |
 
 The site-unaware path sends 660 MB out of each site (computed from the rounds' plans).
+
+## Release 0.4.0 on one machine
+
+Measured on 32 virtual AMD EPYC cores, with TLS and fsync, alternated three times. A cell has the median run and, in
+parentheses, the worst. Four sites have one aggregator each, and there are three replicas and no spares. `capped` gives each
+host a network namespace with 2 Gbit/s, and each pair of sites 1 Gbit/s, with no added latency.
+
+```
+unshare --map-root-user --net python -m benchmarks.sync_round capped --resnet --workers 32 \
+    --compute-seconds 1.5 --no-stragglers --deadline-seconds 30
+python -m benchmarks.sync_round local --together --workers 1000 --parameters 200000 \
+    --compute-seconds 2 --deadline-seconds 30 --rounds 6
+```
+
+| Workload | Figure | Release 0.3.0 | This release | Target |
+|---|---|--:|--:|--:|
+| ResNet-50, 32 workers | Idle time, s | 2.44 (2.46) | 2.16 (2.16) | 1.57, the computed floor |
+| | MB out of the busiest site per round | 44 (44) | 44 (44) | **28** |
+| The same with `--download-bits 3` | Idle time, s | | 1.89 (1.95) | 0.96, the computed floor |
+| | MB out of the busiest site per round | | 20 (20) | 28 |
+| ResNet-50, 4 workers, `--download-bits 3` | Idle time, s | 1.03 (1.04), at 8 bits | 0.77 (0.89) | |
+| | A worker's CPU time between rounds, ms | 487 (489) | 299 (324) | **200** |
+| | A worker's bytes per parameter beside its training | 30 | 29 | **18** |
+| The same with `--auditors 4` | Idle time, s | | 1.38 (1.91) | |
+| | A worker's CPU time besides its steps, ms | | 1,650 (2,561) | |
+| | A worker's bytes per parameter beside its training | | 37 | |
+| 1,000 workers, 200,000 parameters, `--download-bits 3` | Sync time, s | 1.63 (1.65), with 8 bits and 1.5 s of compute | 1.45 (1.47) | **0.6** |
+| | The slowest round's, s | | 1.57 (1.57) | **0.9** |
+| | MB out of the busiest site per round, computed from the plans | 72 | 71 | **28** |
+
+Targets in bold are missed. The 32 workers share one memory, which more than doubles the time of their passes over the model.
+With 1,000 workers, the uploads take 0.5 s, the rule 0.4 s, and storing the round 0.4 s. Most of the last, and of the traffic, is
+the rule's state, which has 35 KB for each worker at 161 tensors.
+
+A ResNet-50 step has 557 operators inside the worker, against 411 without it, and takes about 7.5 ms more host time
+([measured on a CPU](step-overhead.md)). At 256 and 1,000 workers, the rule `audited` takes 31 and 122 ms, and
+`spectral` 50 and 298 ms (`python -m benchmarks.audit_timing`).

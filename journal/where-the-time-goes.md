@@ -131,3 +131,64 @@ From round 5 on, two to six honest workers had no weight in each round, although
 
 The design must also hold at 1,000 workers with the full model, which need 1.4 TB of memory. What does that round wait for, and how long is it against 256 workers on the same machines?
 The smallest fleet has a core for each worker, four to a machine. Once that run has ended, a quarter of those machines suffice to alternate this release with 744cd1b at 256 workers.
+
+## 1,000 workers, and the alternation
+
+At a024550, on an older generation of processors, with four workers to a machine of four cores and 2 Gbit/s. A machine's activity is the mean over its cores. By then the rule's state was compressed and had its own request, and the relay was off by default at 256 workers with eight aggregators a site.
+
+| Workers | Round, s | Mean idle time, s | The limit, s | Ratio | Utilization | MB out of the leader's site |
+|---|--:|--:|--:|--:|--:|--:|
+| 256, three runs | 14.7, 14.6, 15.2 | 2.50, 2.53, 3.19 | 1.0 | 2.5 to 3.2 | 80%, 80%, 76% | 32, 35, 31 |
+| 256 on 744cd1b, between those runs, with neither the adapter nor audits | 16.5, 16.7, 16.1 | 3.55, 3.84, 3.10 | 1.44 | 2.2 to 2.7 | 78%, 76%, 81% | 61, 63, 62 |
+| 1,000 | 16.5 | 4.9 | 0.62 + 0.85 = 1.5 | 3.3 | 66% | 69 |
+
+The first run of 256 workers:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.50 | 0.71 |  |  |  |  |  |
+| Update encoded | 0.09 | 0.59 | 0.80 | 0.04 | 0.01 | 0.00 | 0.03 | 0.01 |
+| Upload acknowledged | 0.24 | 0.75 | 1.11 | 0.06 | 0.01 | 0.00 | 0.07 | 0.01 |
+| Seal announced | 1.14 | 1.16 | 1.19 | 0.20 | 0.06 | 0.06 | 0.14 | 0.49 |
+| Commit announced | 2.29 | 2.32 | 2.36 | 0.06 | 0.10 | 0.01 | 0.53 | 0.37 |
+| Model verified | 2.41 | 2.48 | 2.85 | 0.10 | 0.00 | 0.00 | 0.00 | 0.02 |
+| Next step | 2.49 | 2.65 | 3.34 | 0.09 | 0.00 | 0.00 | 0.00 | 0.01 |
+| All phases |  |  |  | 0.54 | 0.19 | 0.07 | 0.77 | 0.91 |
+
+1,000 workers:
+
+| Phase, s | 50% | 90% | last | computing | kernel and network stack | disk | transferring | waiting |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Last step | 0.00 | 0.67 | 1.07 |  |  |  |  |  |
+| Update encoded | 0.08 | 0.74 | 1.24 | 0.04 | 0.01 | 0.00 | 0.03 | 0.01 |
+| Upload acknowledged | 1.14 | 1.92 | 3.74 | 0.21 | 0.06 | 0.05 | 0.28 | 0.29 |
+| Seal announced | 2.55 | 2.62 | 3.74 | 0.12 | 0.08 | 0.05 | 0.20 | 1.19 |
+| Commit announced | 4.48 | 4.57 | 4.63 | 0.11 | 0.13 | 0.01 | 0.68 | 1.06 |
+| Model verified | 4.61 | 4.74 | 6.16 | 0.09 | 0.00 | 0.00 | 0.00 | 0.03 |
+| Next step | 4.70 | 4.92 | 8.41 | 0.09 | 0.01 | 0.00 | 0.00 | 0.01 |
+| All phases |  |  |  | 0.66 | 0.28 | 0.12 | 1.19 | 2.59 |
+
+| Request, s: median; p99 | 256 workers | 1,000 |
+|---|--:|--:|
+| Upload of a slice | 0.03; 0.18 | 0.07; 1.30 |
+| Download of a slice, or of a share of it | 0.10; 0.76 | 0.61; 1.07 |
+| A state for an auditor | 2.8; 8.1 | 3.0; 5.6 |
+
+At 1,000 workers, the last tenth to deliver stopped 0.8 s later than the others and then queued 0.6 s longer; nine in ten of them were in two of the sites. Up to 2% of the workers missed a round. The last tenth to begin the next step took 0.45 s more to apply the commit, on machines whose four workers do so at once.
+The leader's host computed for 2.2 s of that interval on each of its four cores, and its coordinator peaked at 891 MB. The earlier growth of the commit's delay from round to round did not recur at 256 workers, and its cause was not found.
+
+In the first run of 256, one machine's workers had not exited 45 s after the final commit. Its disk was busy for all of that time and its cores were idle, so they probably waited for the disk. An audited worker writes 300 MB a round.
+
+## What stands in the way
+
+The round is 2.5 to 3.3 times its limit, against an aim of 2. The workers' cores are idle for two thirds of that time, so the coordination is what remains.
+
+| Item at 256 workers | Measured, s | Limit, s | What it needs |
+|---|--:|--:|---|
+| From the median worker's last step to the seal | 1.0 to 1.4 | 0.4 | The stops are spread over about 1.2 s, where the uploads need 0.43. The window follows the measured upload time, which four workers on one link enlarge. |
+| Weighing | 0.09 | 0.03 | The rule, on one core. |
+| Sum, exchange and a majority's fsync | 0.8 to 1.1 | 0.3 | A download alone has a p99 of 0.8 to 1.1 s, and the replicas fetch over the same links. The stages inside this one were not traced on separate machines. |
+| The commit | 0.12 | 0.12 | Two round trips, which P1 and P2 need. |
+| Applying it | 0.2 | 0.06 | Passes over memory on the CPU. A GPU could take them, but none was available. |
+
+A shorter idle time has so far bought shorter rounds more than utilization: staggered stops also take 5% of the steps out of a round, so committed steps per second rose by only 7%.
