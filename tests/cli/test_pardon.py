@@ -30,8 +30,8 @@ def test_conviction_is_visible_and_passes_to_the_next_run_unless_it_is_pardoned(
 
         assert "neither convicted" in run_pullpush("pardon", directory, 1, 2, expected_code=2).stderr
         assert json.loads(run_pullpush("pardon", directory, 1, "--json").stdout) == {"pardoned": [1]}
+        fleet.wait_for_announcement(lambda announcement: announcement.head.round == 5)  # The pardon ends the pause.
         fleet.start_worker(1)
-        fleet.wait_for_announcement(lambda announcement: True)
         fleet.run_rounds()
         run_pullpush("init", tmp_path / "next", "--template", directory / "cluster.toml", "--", *SCRIPT)
     assert Config.load(tmp_path / "next" / "cluster.toml").revoked_hosts == {"worker-0"}
