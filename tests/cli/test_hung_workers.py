@@ -25,7 +25,7 @@ with pullpush.ArrayWorker({"weight": numpy.zeros(3, "f")}) as worker:
             exec(sys.argv[1])
         worker.finish_round(current.local_steps, 1.0)
 """
-STOP_WHILE_WAITING = "worker._upload_until_commit = lambda _: os.kill(os.getpid(), signal.SIGSTOP)"
+STOP_WHILE_WAITING = "worker._upload_until_commit = lambda *_: os.kill(os.getpid(), signal.SIGSTOP)"
 SLOW_SCRIPT = """
 import os, time, numpy, pullpush
 with open("starts", "a") as file:
